@@ -31,6 +31,7 @@ nav:
   - Getting started: getting-started.md
   - Benchmarks: benchmarks.md
   - limits.md
+  - known-issues.md
   - Concepts:
       - concepts/sessions.md
       - concepts/failures.md
@@ -45,6 +46,11 @@ nav:
       - guides/langgraph.md
       - guides/cpp.md
       - guides/c.md
+      - guides/http.md
+      - guides/failover.md
+      - guides/following.md
+      - guides/forks.md
+      - guides/checkpoints.md
       - guides/moving.md
       - guides/managing.md
   - Operating:
@@ -52,6 +58,7 @@ nav:
       - operating/containers.md
       - operating/sizing.md
       - operating/disks.md
+      - operating/starting.md
       - operating/scaling.md
       - operating/tuning.md
       - operating/security.md
@@ -67,6 +74,7 @@ nav:
   - Internals:
       - internals/architecture.md
       - internals/protocol.md
+      - internals/forks.md
       - internals/log.md
       - internals/recovery.md
       - internals/membership.md

@@ -3,14 +3,15 @@
 import asyncio
 
 from .cluster import Cluster
+from .commits import read_ledgers
 from .storm import fail_clients_repeatedly, is_repaired, read_back
 
 FLAGS = ["--racks=16", "--memory=8MiB", "--disk=256MiB", "--etcd-members=3"]
 
 
 async def blackout(cluster: Cluster) -> None:
-    """Every second cut comes while the sessions are being revived."""
-    for role in ["worker", "worker", "worker", "quitter", "churner", "replacer"]:
+    """Every second cut comes while the sessions are coming back."""
+    for role in ["worker", "worker", "worker", "quitter", "churner", "replacer", "committer"]:
         cluster.start_worker(role)
     client_faults = asyncio.create_task(fail_clients_repeatedly(cluster))
     for _ in range(2):
@@ -29,3 +30,4 @@ async def blackout(cluster: Cluster) -> None:
     client_faults.cancel()
     cluster.stop(cluster.workers)
     await read_back(cluster, "power-cut")
+    read_ledgers(cluster)

@@ -24,10 +24,12 @@ from .record import load
 
 SCENES = ["storm", "beyond", "full", "catalog", "partition", "secure", "restored"]
 SCENES += ["interrupted", "outage", "stranded", "overtaken", "quota", "turns", "buffers"]
-SCENES += ["eviction", "reboots", "bystanders", "flood", "blackout", "havoc"]
+SCENES += ["eviction", "reboots", "bystanders", "flood", "blackout", "havoc", "commits", "failover"]
+SCENES += ["forks", "cold_forks"]
 MODULES = ["storm", "limits", "network", "restore", "outage", "tenants", "turns", "eviction"]
-MODULES += ["reboots", "bystanders", "flood", "blackout", "havoc"]
-UNDER_TLS = {"secure", "quota", "reboots", "blackout", "havoc"}
+MODULES += ["reboots", "bystanders", "flood", "blackout", "havoc", "commits", "failover", "forks"]
+UNDER_TLS = {"secure", "quota", "reboots", "blackout", "havoc", "commits", "failover"}
+UNDER_TLS |= {"forks"}
 IN_OWN_NETWORK = {"flood"}
 VIOLATIONS_SHOWN = 4
 
@@ -40,7 +42,8 @@ def play(scene: str, folder: Path, seed: str) -> None:
     module = next(each for each in modules if hasattr(each, scene))
     if scene in IN_OWN_NETWORK:
         module.prepare_network()
-    with Cluster(folder, seed, module.FLAGS, is_secure=scene in UNDER_TLS) as cluster:
+    flags = getattr(module, "FLAGS_OF", {}).get(scene, module.FLAGS)
+    with Cluster(folder, seed, flags, is_secure=scene in UNDER_TLS) as cluster:
         asyncio.run(getattr(module, scene)(cluster))
 
 
@@ -74,7 +77,8 @@ def report(out: Path, is_complete: bool) -> int:
     for folder in sorted(path for path in out.iterdir() if path.is_dir()):
         calls = [dict(call, scene=folder.name) for call in load(folder)]
         judge(calls, findings)
-        outcomes = Counter(call["outcome"] for call in calls if call.keys() & {"session", "target"})
+        subjects = {"session", "target", "ledger", "job", "tree"}
+        outcomes = Counter(call["outcome"] for call in calls if call.keys() & subjects)
         print(f"{folder.name}:", ", ".join(f"{n} {name}" for name, n in outcomes.most_common()))
     for measurement in findings.measurements:
         print(measurement)

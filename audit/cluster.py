@@ -158,7 +158,9 @@ class Cluster:
             Path(node.arena).unlink(missing_ok=True)
 
     def copy_arena(self, node: Process) -> None:
-        shutil.copyfile(node.arena, self.folder / f"{node.name}.arena")
+        """Keeps the earlier copy if the node was stopped before it had made an arena."""
+        if has_arena(node):
+            shutil.copyfile(node.arena, self.folder / f"{node.name}.arena")
 
     def restore_arena(self, node: Process) -> None:
         """Puts back the copy, if there is one."""

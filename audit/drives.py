@@ -63,6 +63,8 @@ class Drives:
         self._mount(node)
         is_blank = self.cluster.rng.random() < 0.5
         replace_folder(self._disk_of(node), by=None if is_blank else self._backup_of(node))
+        if "--replace" not in node.command:  # It would refuse that disk otherwise.
+            node.command = [*node.command, "--replace"]
         what = "blank disk" if is_blank else "old disk"
         self.cluster.record.note("fault", what=what, to=[node.name])
 

@@ -6,8 +6,10 @@ from collections.abc import Iterator
 
 from .editions import check_editions
 from .latency import judge_latency
+from .ledgers import check_ledgers
 from .linearization import first_unexplained
 from .record import UNDECIDED, WRITES
+from .succession import by_job, check_claims, check_followers
 
 PROMISES = {
     "exact": "A read returns exactly the latest acknowledged bytes",
@@ -15,6 +17,11 @@ PROMISES = {
     "versions": "A version stands for the same bytes for ever, and only a write changes it",
     "order": "Writes, creations and deletions take effect in one order",
     "pipeline": "A pipeline leaves no hole",
+    "commit": "A commit takes effect whole or not at all, and nobody sees a part",
+    "claim": "Of the claims on one generation at most one wins, and the others fence nobody",
+    "follow": "A follower is told exactly what was written, and a standby's buffer is right",
+    "fork": "A snapshot never changes, and nothing that befalls its relatives changes a child",
+    "fork-freed": "What no session or snapshot needs is freed within three minutes",
     "replace": "An import or a replacement appears whole, and the name is never free",
     "fencing": "A deposed owner can neither write nor read, and nobody else is fenced",
     "tolerance": "Bulk blocks survive 2 racks, and critical blocks 3",
@@ -61,7 +68,6 @@ class Findings:
 
 def judge(calls: list[dict], findings: Findings) -> None:
     damage = [call for call in calls if call["op"] == "damage"]
-    blackouts = [call for call in calls if call["op"] == "blackout"]
     sessions = defaultdict(list)
     for call in calls:
         if call["op"] in ("fault", "death"):
@@ -88,6 +94,12 @@ def judge(calls: list[dict], findings: Findings) -> None:
                 findings.check("power-cut", call["outcome"] != "lost", call, "the disks have it")
     for holds, call, complaint in check_editions(calls):
         findings.check("replace", holds, call, complaint)
+    for holds, call, complaint in check_ledgers(calls):
+        findings.check("commit", holds, call, complaint)
+    for job in by_job(calls):
+        for promise, check in (("claim", check_claims), ("follow", check_followers)):
+            for holds, call, complaint in check(job):
+                findings.check(promise, holds, call, complaint)
     judge_versions(calls, findings)
     judge_latency(calls, findings)
     min_idle_s = next((call["min_idle_s"] for call in calls if "min_idle_s" in call), 60)
@@ -98,7 +110,7 @@ def judge(calls: list[dict], findings: Findings) -> None:
             judge_expiry(session, findings)
         else:
             judge_pipelines(session, findings)
-            judge_fencing(session, blackouts, findings)
+            judge_fencing(session, findings)
             judge_losses(session, findings)
             judge_finality(session, findings)
             judge_order(session, findings)
@@ -177,7 +189,7 @@ def judge_pipelines(calls: list[dict], findings: Findings) -> None:
             latest[call["handle"], call["batch"]] = call
 
 
-def judge_fencing(calls: list[dict], blackouts: list[dict], findings: Findings) -> None:
+def judge_fencing(calls: list[dict], findings: Findings) -> None:
     takers = [call for call in calls if call["op"] in ("resume", "delete")]
     owners = {call["id"]: call for call in calls if call["op"] in ("create", "resume")}
     deposed_at = {
@@ -195,7 +207,6 @@ def judge_fencing(calls: list[dict], blackouts: list[dict], findings: Findings) 
             findings.check("fencing", not got_through, call, "a deposed owner got through")
         elif call["outcome"] == "fenced":
             has_rival = any(t is not owner and may_fall_between(owner, t, call) for t in takers)
-            has_rival |= any(may_fall_between(owner, cut, call) for cut in blackouts)  # A revival.
             findings.check("fencing", has_rival, call, "fenced by nobody")
             deposed_at[owner["id"]] = min(deposed_at[owner["id"]], call["end"])
 

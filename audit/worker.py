@@ -9,6 +9,7 @@ from pathlib import Path
 
 import shardkeep
 
+from . import committer, rivals
 from .record import Recorder
 from .recording_client import LARGEST_BLOCK_BYTES, Handle, RecordingClient
 from .replacer import Replacer
@@ -262,5 +263,14 @@ async def main(seeds: str, folder: str, name: str, seed: str) -> None:
     await asyncio.gather(*(role(client, rng).run() for _ in range(1 if role is Hauler else 2)))
 
 
+def run(seeds: str, folder: str, name: str, seed: str) -> None:
+    blocking = {"committer": committer.kill_committers, "onlooker": committer.look_on}
+    blocking |= {"rival": rivals.rival, "follower": rivals.follower}
+    if role := blocking.get(name.split("-")[0]):
+        role(seeds, Path(folder), name, random.Random(seed), time.monotonic() + RUN_TIME_LIMIT_S)
+    else:
+        asyncio.run(main(seeds, folder, name, seed))
+
+
 if __name__ == "__main__":
-    asyncio.run(main(*sys.argv[1:]))
+    run(*sys.argv[1:])

@@ -1,11 +1,12 @@
 # Looks for everything before it fails, so that one message names all that is missing.
 # With this, one wheel serves every system with glibc 2.34. It is off because a build for its own
 # system needs none of its workarounds, and tools/dist turns it on. The gain was not measured
-# (journal/packaging.md).
+# (journal/decisions/operating/packaging.md).
 option(SHARDKEEP_PORTABLE "Use nothing newer than manylinux_2_34 allows; for tools/dist" OFF)
 
 find_package(Threads REQUIRED)
 find_package(Boost 1.81 QUIET)
+find_library(BOOST_CONTEXT_LIBRARY NAMES libboost_context.a boost_context)
 find_package(OpenSSL 3 QUIET)
 find_package(Protobuf QUIET)
 find_package(fmt QUIET)
@@ -22,7 +23,7 @@ find_package(CLI11 QUIET)
 find_package(tomlplusplus QUIET)
 
 set(missing "")
-foreach(found Boost_FOUND OpenSSL_FOUND Protobuf_FOUND Protobuf_PROTOC_EXECUTABLE fmt_FOUND
+foreach(found Boost_FOUND BOOST_CONTEXT_LIBRARY OpenSSL_FOUND Protobuf_FOUND Protobuf_PROTOC_EXECUTABLE fmt_FOUND
     spdlog_FOUND ISAL_LIBRARY NGHTTP2_LIBRARY prometheus-cpp_FOUND CLI11_FOUND tomlplusplus_FOUND
     ROCKSDB_LIBRARY)
   if(NOT ${found})

@@ -1,7 +1,8 @@
 option(SHARDKEEP_WERROR "Treat warnings as errors" ON)
 # These two find bugs in the use of memory and threads. They are off because sanitizers make a
 # simulated seed some ten times slower, and fuzzing needs clang. `make test-asan`, `test-tsan` and
-# `test-fuzz` turn them on. The gain was not measured, but journal/bugs.md lists what they found.
+# `test-fuzz` turn them on. The gain was not measured, but journal/bugs/testing/bugs.md lists what
+# they found.
 set(SHARDKEEP_SANITIZE "" CACHE STRING "What to give to -fsanitize=")
 option(SHARDKEEP_FUZZ "Build the libFuzzer targets, and no other tests; needs clang" OFF)
 

@@ -15,7 +15,12 @@ function(shardkeep_embed_client target)
     __cxa_guard_acquire __cxa_guard_release __cxa_guard_abort)
   list(TRANSFORM wrapped PREPEND LINKER:--wrap=)
   target_link_libraries(${target} PRIVATE sk_client)
-  target_link_options(${target} PRIVATE LINKER:--exclude-libs,ALL ${wrapped})
+  # It exports only its interface, and never takes a host's definition in place of its own. It stays
+  # loaded, because the handlers that it and OpenSSL install for threads cannot be taken back.
+  set(exports ${PROJECT_SOURCE_DIR}/cmake/exports.map)
+  target_link_options(${target} PRIVATE ${wrapped} LINKER:--exclude-libs,ALL
+    LINKER:--version-script=${exports} LINKER:-Bsymbolic LINKER:-z,nodelete)
+  set_property(TARGET ${target} APPEND PROPERTY LINK_DEPENDS ${exports})
 endfunction()
 
 add_library(shardkeep-library SHARED $<TARGET_OBJECTS:sk_client> $<TARGET_OBJECTS:sk_base>)
@@ -30,7 +35,7 @@ set_target_properties(shardkeep-library PROPERTIES
   VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
 
 set(package_dir ${CMAKE_INSTALL_LIBDIR}/cmake/shardkeep)
-write_basic_package_version_file(shardkeep-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(shardkeep-config-version.cmake COMPATIBILITY SameMajorVersion)
 
 install(TARGETS shardkeep-program)
 install(TARGETS shardkeep-library EXPORT shardkeep-config)

@@ -4,6 +4,7 @@
 
 The model is small, has random weights and runs on the CPU. Block 0 of its session holds the tokens
 and is critical. Block n holds the keys and values of pass n, and all but the newest few are bulk.
+One commit stores a token together with its passes.
 
 If a bulk block is lost, even just for now: its pass is run again, from the tokens and the cache before it, and stored
 again. That costs time, and changes no token. The example says how many were lost.
@@ -73,20 +74,20 @@ class Generator:
 
     def generate(self, session, new_tokens):
         while len(self.tokens) < PROMPT_TOKENS + new_tokens:
+            blocks = []
             for first, end in self.passes():
                 if first == self.cache.get_seq_length():
                     token, added = self.run(first, end)
-                    if session:
-                        session.append(added)
+                    blocks.append(added)
             self.tokens.append(token)
             if session:
-                session.write(0, numpy.array(self.tokens, dtype=numpy.int32))
+                tokens = numpy.array(self.tokens, dtype=numpy.int32)
+                session.commit(writes={0: tokens}, appends=blocks)
 
     def resume(self, session):
         """Returns how many passes were lost and had to be run again."""
         self.tokens = numpy.frombuffer(session.read(0), dtype=numpy.int32).tolist()
         done = self.passes()[:-1]
-        session.truncate(1 + len(done))  # A pass whose token was not stored does not count.
         arrived, lost = [], 0
         for index, block in session.blocks(skip_lost=True, copy=False):
             if block is None:

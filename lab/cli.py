@@ -217,6 +217,8 @@ def _run_and_report(scenario, arguments, overrides):
             raise LabError("simulated nodes take neither --node-flag nor --tls")
         if not simulated and costs_file:
             raise LabError("--costs describes simulated machines, so it needs --sim")
+        if not simulated and any(group.forks for group in scenario.workload.groups):
+            raise LabError("only the simulator plays forks, so this workload needs --sim")
         programs = (find_simulator if simulated else find_programs)(arguments.build)
         if not simulated:
             checker.linearizable.prepare()

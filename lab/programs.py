@@ -16,7 +16,7 @@ from .errors import LabError
 PROJECT = Path(__file__).resolve().parent.parent
 TOOLS = PROJECT / "tools"
 _HELPERS = ("shardkeep-load", "shardkeep-arena", "shardkeep-probe")
-_TARGETS = ("shardkeep-program", *_HELPERS, "shardkeep-delay", "shardkeep-spin")
+_TARGETS = ("shardkeep-program", *_HELPERS, "shardkeep-bare", "shardkeep-delay", "shardkeep-spin")
 _SIMULATOR = "shardkeep-fleet"
 
 
@@ -48,6 +48,7 @@ class ConditionPrograms:
 
     delay: Path | None
     spin: Path | None
+    bare: Path | None
 
 
 def find_condition_programs(workload, build_dir=None, needs_delay=False) -> ConditionPrograms:
@@ -64,6 +65,7 @@ def find_condition_programs(workload, build_dir=None, needs_delay=False) -> Cond
     return ConditionPrograms(
         find("shardkeep-delay") if has_delay else None,
         find("shardkeep-spin") if "busy" in kinds else None,
+        find("shardkeep-bare") if "resume" in kinds else None,
     )
 
 

@@ -10,8 +10,10 @@
 
 #include "sim/campaign/campaign.h"
 #include "sim/campaign/drafts.h"
+#include "sim/campaign/features.h"
 #include "sim/campaign/rare_branches.h"
 #include "sim/campaign/wear.h"
+#include "sim/disks/heirs.h"
 #include "sim/disks/run.h"
 #include "sim/histories/run.h"
 #include "sim/rollbacks/run.h"
@@ -78,7 +80,9 @@ int main(int argc, char** argv) {
   bool rolls_back = false;
   bool wears = false;
   bool only_drafts = false;
+  bool only_heirs = false;
   histories::Options options;
+  Wishes wishes;
 
   CLI::App app("Runs shardkeep through random faults in virtual time, and checks its promises.");
   auto* one = app.add_option("--seed", seed, "Replay this one seed");
@@ -103,13 +107,29 @@ int main(int argc, char** argv) {
           ->excludes(long_ones, with_disks);
   app.add_flag("--drafts", only_drafts, "Run only the drafts that compete for one name")
       ->excludes(long_ones, with_disks, with_rollbacks);
+  app.add_flag("--heirs", only_heirs, "Run only the replacement among power cuts")
+      ->excludes(long_ones, with_disks, with_rollbacks);
   app.add_flag("--wear", wears, "Disturb repair again and again in a large cluster")
       ->excludes(long_ones, with_disks, with_rollbacks);
+  const auto add_wish = [&](const char* flag, std::set<std::string>& names, const char* help) {
+    app.add_option(flag, names, help)
+        ->delimiter(',')
+        ->check(CLI::IsMember(all_features()))
+        ->excludes("--histories", "--disks", "--rollbacks", "--drafts", "--heirs", "--wear");
+  };
+  add_wish("--with", wishes.with, "Features that every seed must draw");
+  add_wish("--without", wishes.without, "Features that no seed may draw");
   CLI11_PARSE(app, argc, argv);
+  const bool has_wishes = !wishes.with.empty() || !wishes.without.empty();
+  if (has_wishes && !draw_config(campaign.first_seed, wishes))
+    return app.exit(CLI::ValidationError("No seed draws such a set of features."));
 
   options.tells_story = trace;
   campaign.run = [&](uint64_t number) {
+    if (has_wishes)
+      return run_config(number, draw_config(number, wishes).value(), trace ? &std::cout : nullptr);
     if (only_drafts) return run_drafts(number, trace ? &std::cout : nullptr);
+    if (only_heirs) return disks::run_heir(number, trace ? &std::cout : nullptr);
     if (wears) return run_wear(number, trace ? &std::cout : nullptr);
     if (rolls_back) return rollbacks::run_seed(number, trace ? &std::cout : nullptr);
     if (has_disks) return disks::run_seed(number, trace ? &std::cout : nullptr);

@@ -1,8 +1,8 @@
 /* The node of an absent slot (R3), which may lose its memory at any time. The slot never votes after
- * it has said that it is gone, and never forgets a vote. With ROLLBACK, etcd loses a revival of which
- * the node was told, and the node must then be no witness (R18). */
+ * it has said that it is gone, and never forgets a vote. With ROLLBACK, etcd loses the roll for which
+ * the node has freed the slot, and the node must then not vote in it anew (R28). */
 bool is_open = true, has_its_votes = true, holds, is_voter, is_asking, proof_says_open, is_denied;
-bool has_voted, remembers, has_said_gone, is_stamped, is_told, is_undone;
+bool has_voted, remembers, has_said_gone, is_stamped, is_freed, is_undone;
 
 active proctype Node() {
 end:
@@ -21,19 +21,18 @@ end:
      }
   :: d_step { holds && is_voter ->
        if
-       :: is_undone -> assert(!is_told)
+       :: is_undone -> assert(!is_freed)
        :: else -> assert(!has_said_gone && remembers == has_voted)
        fi;
        has_voted = true; remembers = true }
   :: d_step { (holds -> !is_voter : is_denied) -> has_said_gone = true }
-  :: d_step { !is_open -> holds = false }
   :: d_step { is_asking = false; is_denied = false }
   :: d_step { has_its_votes = false; holds = false; is_asking = false }
   :: d_step { !is_open -> is_stamped = true }
-#ifdef BUG_AN_ABSENT_SLOT_IS_TOLD_WITHOUT_A_STAMP
-  :: d_step { !is_open -> is_told = true }
+#ifdef BUG_AN_ABSENT_SLOT_IS_FREED_WITHOUT_A_STAMP
+  :: d_step { !is_open -> holds = false; is_freed = true }
 #else
-  :: d_step { !is_open && is_stamped -> is_told = true }
+  :: d_step { !is_open && is_stamped -> holds = false; is_freed = true }
 #endif
   od
 }

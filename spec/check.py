@@ -11,9 +11,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import cold_vote_searches
+import fork_searches
 from searches import LARGE, PLANTED, QUICK, Search
 
 SPEC = Path(__file__).resolve().parent
+ALL_QUICK = QUICK + PLANTED + cold_vote_searches.QUICK + fork_searches.QUICK
+ALL_LARGE = LARGE + cold_vote_searches.LARGE
 
 
 def build_verifier(search: Search, folder: Path, memory_mib: int) -> None:
@@ -22,13 +26,14 @@ def build_verifier(search: Search, folder: Path, memory_mib: int) -> None:
     (folder / "model.pml").write_text("\n".join(lines) + "\n")
     optimise = "-O0" if search.bug else "-O1"  # A bug is found in less time than -O1 takes.
     for command in (
-        ["spin", "-a", "model.pml"],
+        ["spin", *([] if search.is_reduced else ["-o2"]), "-a", "model.pml"],
         [
             "cc",
             optimise,
             "-w",
             "-DSAFETY",
             "-DCOLLAPSE",
+            *([] if search.is_reduced else ["-DNOREDUCE"]),
             f"-DMEMLIM={memory_mib}",
             "-opan",
             "pan.c",
@@ -58,7 +63,7 @@ def run(search: Search, options: argparse.Namespace) -> bool:
         build_verifier(search, folder, memory_mib=16384 if options.large else 2048)
         began = time.monotonic()
         # -E: any process may stop anywhere for good, which is how crashes are modelled.
-        pan = ["./pan", "-E", "-n", "-m100000", "-w27" if options.large else "-w22"]
+        pan = ["./pan", "-E", "-n", "-m200000", "-w27" if options.large else "-w22"]
         output = subprocess.run(pan, cwd=folder, capture_output=True, text=True, check=False).stdout
         seconds = time.monotonic() - began
         passed, verdict = judge(search, output)
@@ -83,9 +88,10 @@ def main() -> int:
     parser.add_argument("--trail", action="store_true", help="print the steps that lead to a bug")
     parser.add_argument("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
-    searches = [s for s in (LARGE if options.large else QUICK + PLANTED) if options.words in s.name]
+    searches = [s for s in (ALL_LARGE if options.large else ALL_QUICK) if options.words in s.name]
     if not searches:
         parser.error(f"no search has {options.words!r} in its name; see searches.py")
+    cold_vote_searches.check_the_counts()
     with ThreadPoolExecutor(options.jobs) as pool:
         return 0 if all(list(pool.map(lambda search: run(search, options), searches))) else 1
 

@@ -2,7 +2,10 @@
    reservation of a successor are alike in this. The write may reach etcd at any later time.
 
    An operator reboots the next node once the last is ready. That is safe only if no manifest names
-   an earlier incarnation of a node that is ready, because each such slot is a lost vote. */
+   an earlier incarnation of a node that is ready, because each such slot is a lost vote.
+
+   The write first compares the roster, which every registration writes, and if that has changed the
+   records of its own nodes. The roster begins absent, as in a catalog of an earlier release. */
 
 #define N 3
 byte incarnation[N];
@@ -12,6 +15,7 @@ bool ready[N];
 /* etcd. */
 byte revision;
 byte registered_at[N];
+byte roster_at;
 bool published;
 byte named[N];  /* The incarnations in the extent. */
 
@@ -20,6 +24,14 @@ byte named[N];  /* The incarnations in the extent. */
 
 inline agree(n) {
   atomic { serving[n] -> agreed[n] = incarnation[n] }
+}
+
+inline publish() {
+  revision++; published = true;
+  for (n : 0 .. N - 1) {
+    named[n] = agreed[n];
+    assert(!(ready[n] && is_outdated(n)))
+  }
 }
 
 /* Places the extent anew until its compare-and-swap succeeds. */
@@ -31,17 +43,21 @@ place:
 #ifdef BUG_REVISION_READ_AFTER_AGREEING
   as_of = revision;
 #endif
+  atomic { if :: roster_at <= as_of -> publish() :: else fi };
   atomic {
+    if
+    :: published
+    :: else ->
 #ifndef BUG_PUBLISHES_WITHOUT_COMPARING
-    if :: !(is_unchanged(0) && is_unchanged(1) && is_unchanged(2)) -> goto place :: else fi;
+       if :: !(is_unchanged(0) && is_unchanged(1) && is_unchanged(2)) -> goto place :: else fi;
 #endif
-    revision++; published = true;
-    for (n : 0 .. N - 1) {
-      named[n] = agreed[n];
-      assert(!(ready[n] && is_outdated(n)))
-    }
+       publish()
+    fi
   }
 }
+
+/* A member that has no slot of the extent. */
+proctype Bystander() { atomic { revision++; roster_at = revision } }
 
 /* One reboot. A steward's roll stands for whatever takes the old incarnation out of the manifest. */
 proctype Reboot(byte me) {
@@ -50,7 +66,11 @@ proctype Reboot(byte me) {
 #ifdef BUG_LOOKS_BEFORE_REGISTERING
   must_wait = is_outdated(me);
 #endif
+#ifdef BUG_A_REGISTRATION_SKIPS_THE_ROSTER
   atomic { revision++; registered_at[me] = revision; serving[me] = true };
+#else
+  atomic { revision++; registered_at[me] = revision; roster_at = revision; serving[me] = true };
+#endif
 #ifndef BUG_LOOKS_BEFORE_REGISTERING
   must_wait = is_outdated(me);  /* In a manifest that is no older than the registration. */
 #endif
@@ -62,6 +82,6 @@ init {
   byte n;
   atomic {
     for (n : 0 .. N - 1) { serving[n] = true; ready[n] = true };
-    run Gateway(); run Reboot(0); run Reboot(0); run Reboot(1); run Reboot(2)
+    run Gateway(); run Bystander(); run Reboot(0); run Reboot(0); run Reboot(1); run Reboot(2)
   }
 }

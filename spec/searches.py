@@ -9,10 +9,15 @@ class Search:
     model: str
     settings: dict
     bug: str = ""
+    is_reduced: bool = True  # Whether Spin may leave out dead variables and equivalent orders.
 
     def planted(self, bug: str, name: str) -> "Search":
         """The same search, which now has to fail. So the bug alone makes the difference."""
         return replace(self, name=f"bug: {name}", settings={**self.settings, bug: 1}, bug=bug)
+
+    def reaches(self, goal: str, name: str) -> "Search":
+        """The same search, which must get as far as that. So it does not hold by doing nothing."""
+        return replace(self.planted(goal, name), name=f"reached: {name}")
 
 
 def owner(handle: int, writes: tuple = (), reads: int = 0, rolls: bool = False) -> str:
@@ -117,9 +122,18 @@ NOTICES = Search("a truncation brings a block back while its slot moves", "notic
 PARKING = Search("silent nodes make way in a slot", "parking.pml", {})
 WITNESS = Search("a node is killed at any store, and is rolled back", "witness.pml", {"STARTS": 4})
 COMMIT = Search("the power fails at any step of a commit", "commit.pml", {})
+WHOLE_COMMITS = Search("a commit meets timeouts, a roll and readers", "whole_commits.pml", {})
+CLAIMS = Search("three claims race beside an owner", "claims.pml", {})
+COLD_CLAIMS = Search(
+    "two claims race over a power cut, with cold votes",
+    "claims.pml",
+    {"SLOTS": 5, "CLAIMANTS": 2, "BALLOTS": 2, "COLD": 1},
+)
+READ_ONLY = Search("read-only readers have a node write back", "read_only.pml", {})
+GENERATIONS = Search("claims follow each other under one name", "generations.pml", {})
 STAMP = Search("a disk is copied and exchanged at any time", "stamp.pml", {})
-REVIVAL = Search("a revival runs beside an owner, and disks go back", "revival.pml", {})
-WITNESSES = Search("a rollback undoes a revival", "witnesses.pml", {})
+NAME = Search("a node is started with any of its disks, and is forgotten", "name.pml", {})
+LANDMARKS = Search("etcd is rolled back under its old id", "landmarks.pml", {})
 ABSENT = Search("a node takes its absent slot", "absent.pml", {"ROLLBACK": 1})
 EXPIRY = Search("a session with no holder expires", "expiry.pml", {})
 SET_TTL = Search("owners change the time to live", "expiry.pml", {"SET_TTL": 1})
@@ -130,8 +144,12 @@ DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml"
 ROLLBACK = Search("etcd is rolled back, and the cluster enters a new epoch", "rollback.pml", {})
 UNDO = Search("nodes free around a rollback of etcd", "undoing.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
+DEPUTIES = Search("a deputy moves a slot behind the steward's back", "deputies.pml", {})
 DRAFTS = Search("drafts compete for a name", "drafts.pml", {})
 REPLACE = Search("a replacement races with a resume and a deletion", "replacing.pml", {})
+REPLACE_ON_DISKS = Search(
+    "a replacement races with a power cut", "replacing.pml", {"POWER_CUTS": 1}
+)
 FINAL = Search("a verdict of lost races with a move and two rebuilds", "finality.pml", {})
 
 QUICK = [
@@ -146,7 +164,9 @@ QUICK = [
     UNDO,
     DRAFTS,
     REPLACE,
+    REPLACE_ON_DISKS,
     PUBLISH,
+    DEPUTIES,
     ROLL,
     STEWARDED,
     FOLLOW,
@@ -178,13 +198,37 @@ QUICK = [
     PARKING,
     WITNESS,
     COMMIT,
+    WHOLE_COMMITS,
+    CLAIMS,
+    COLD_CLAIMS,
+    GENERATIONS,
+    READ_ONLY,
     STAMP,
-    REVIVAL,
-    WITNESSES,
+    NAME,
+    LANDMARKS,
     ABSENT,
 ]
 
 PLANTED = [
+    WHOLE_COMMITS.planted("BUG_A_MARK_ENDS_INSIDE_A_COMMIT", "a mark ends inside a commit"),
+    WHOLE_COMMITS.planted("BUG_THE_LAST_RECORD_IS_ENOUGH", "a commit awaits only its last record"),
+    WHOLE_COMMITS.planted("BUG_A_ROLL_KEEPS_WHAT_IS_STORED", "a roll sends half a commit again"),
+    WHOLE_COMMITS.planted("BUG_A_PROPOSED_COMMIT_FAILS_FOR_SURE", "a commit is never in doubt"),
+    CLAIMS.planted("BUG_ONLY_THE_LOOK_CHECKS_THE_CONDITION", "claims check their condition once"),
+    CLAIMS.planted("BUG_A_WINNER_FORGETS_ITS_MARK", "claims forget their own marks"),
+    CLAIMS.planted("BUG_AN_OVERTAKEN_WINNER_IS_REFUSED", "overtaken claims are refused"),
+    CLAIMS.planted("BUG_A_CONFLICT_NEEDS_NO_CHOSEN_MARK", "claims are refused by any mark"),
+    CLAIMS.planted("BUG_A_CLAIM_IS_REFUSED_BELOW_ITS_OWN_MARK", "refused claims leave their marks"),
+    COLD_CLAIMS.planted("BUG_COLD_VOTES_COUNT_AS_WARM", "claims count cold votes as warm"),
+    READ_ONLY.planted("BUG_A_READER_TRUSTS_THE_HIGHEST_MARK", "read-only readers confirm nothing"),
+    READ_ONLY.planted("BUG_THE_NODE_WRITES_NOTHING_BACK", "read-only readers' nodes only look"),
+    READ_ONLY.planted("BUG_THE_NODE_TAKES_THE_READERS_MARK", "read-only readers name the mark"),
+    GENERATIONS.planted("BUG_A_DRAFT_KEEPS_ITS_GENERATION", "claims on a draft start too low"),
+    GENERATIONS.planted("BUG_A_PUBLICATION_IGNORES_THE_TOMBSTONE", "claims miss a brief session"),
+    GENERATIONS.planted("BUG_A_RECOVERY_SKIPS_NO_GENERATIONS", "claims recur after a recovery"),
+    GENERATIONS.planted(
+        "BUG_A_ROLLBACK_TAKES_THE_SNAPSHOTS_GENERATION", "claims go back with etcd"
+    ),
     WINDOW.planted("BUG_TRIM_IGNORES_THE_LENGTH", "a trim goes by the mark that it began with"),
     WINDOW.planted("BUG_LENGTH_CHECKED_BEFORE_THE_STAMP", "a trim checks the length too early"),
     WINDOW.planted("BUG_TRIM_TRUSTS_ONE_SLOT", "a trim goes by a mark that is never chosen"),
@@ -247,10 +291,19 @@ PLANTED = [
     REPLACE.planted("BUG_LINKS_A_LAPSED_HEIR", "an expiry gives the name to a cancelled draft"),
     REPLACE.planted("BUG_FOLLOWS_A_LAPSED_HEIR", "a resume gets a draft that is then withdrawn"),
     REPLACE.planted("BUG_DISCARD_LEAVES_THE_OLD", "a draft without its name is called published"),
+    REPLACE_ON_DISKS.planted(
+        "BUG_DISKS_COUNT_AS_LOST", "an unfit heir replaces a session on disks"
+    ),
+    REPLACE_ON_DISKS.planted(
+        "BUG_PUBLISHER_CHECKS_ONCE", "a publisher renews an heir that is unfit"
+    ),
     REPLACE.planted("BUG_BLOCKS_UNCHECKED", "a draft with a lost block replaces a session"),
     PUBLISH.planted("BUG_PUBLISHES_WITHOUT_COMPARING", "publishing compares no registrations"),
     PUBLISH.planted("BUG_REVISION_READ_AFTER_AGREEING", "publishing compares too late a revision"),
     PUBLISH.planted("BUG_LOOKS_BEFORE_REGISTERING", "publishing follows a node's last look"),
+    PUBLISH.planted("BUG_A_REGISTRATION_SKIPS_THE_ROSTER", "publishing trusts an unkept roster"),
+    DEPUTIES.planted("BUG_A_DEPUTY_WRITES_NO_KEY", "a deputy leaves no sign of its move"),
+    DEPUTIES.planted("BUG_A_MOVE_UNDER_WAY_IS_TRUSTED", "a steward is its own late deputy"),
     FINAL.planted("BUG_READS_BEFORE_ANNOUNCING", "a verdict misses a move that is announced late"),
     FINAL.planted("BUG_OFFER_NEEDS_NO_TICKET", "a verdict is undone by an offer without a ticket"),
     FINAL.planted("BUG_ENDED_REBUILDS_DO_NOT_COUNT", "a verdict misses a short rebuild"),
@@ -307,15 +360,15 @@ PLANTED = [
     STAMP.planted("BUG_ETCD_BEFORE_THE_DISK", "etcd gets a stamp before the disk"),
     STAMP.planted("BUG_A_SECOND_STAMP_IS_DRAWN_EARLY", "a stamp is drawn while one is on its way"),
     STAMP.planted("BUG_A_DOUBT_IS_NOT_STORED", "a restart ends the doubt of a disk"),
-    REVIVAL.planted("BUG_A_BARE_OVERLAP_IS_ENOUGH", "a revival leaves no slack"),
-    REVIVAL.planted("BUG_A_MARK_IS_ACCEPTED_BEFORE_ITS_COMMIT", "an Accept is answered too soon"),
-    REVIVAL.planted("BUG_A_DOUBTED_DISK_TESTIFIES", "a doubted disk testifies"),
-    REVIVAL.planted("BUG_TESTIMONY_LEAVES_THE_VOTE", "a revival ends no vote"),
+    NAME.planted("BUG_DENIES_BEFORE_IT_IS_ADMITTED", "a slot is called gone before etcd was read"),
+    NAME.planted("BUG_ANY_STAMP_WILL_DO", "an old disk takes its member's name"),
+    NAME.planted("BUG_A_SUCCESSOR_DOES_NOT_OVERTAKE", "a blank disk needs a second forget"),
+    LANDMARKS.planted("BUG_IGNORES_THE_TOMBSTONE", "a deletion is taken for a rollback"),
+    LANDMARKS.planted("BUG_WRITES_BEFORE_THE_CHECK", "a node's write covers up a rollback"),
     GONE.planted("BUG_A_READ_IGNORES_THE_SUMMONS", "a node is admitted while it is forgotten"),
-    WITNESSES.planted("BUG_TOO_FEW_WITNESSES_ARE_TOLD", "only t old slots hear of a revival"),
     ABSENT.planted("BUG_A_SLOT_IS_TAKEN_WITHOUT_A_PROOF", "any request makes a node take a slot"),
     ABSENT.planted("BUG_ANY_INCARNATION_VOTES", "a rebooted node votes in its absent slot"),
-    ABSENT.planted("BUG_AN_ABSENT_SLOT_IS_TOLD_WITHOUT_A_STAMP", "a told slot is taken again"),
+    ABSENT.planted("BUG_AN_ABSENT_SLOT_IS_FREED_WITHOUT_A_STAMP", "a freed slot is taken again"),
 ]
 
 LARGE = [

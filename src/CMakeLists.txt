@@ -1,11 +1,11 @@
 # From the bottom up. A folder includes only folders that come before it.
 
-shardkeep_layer(base fmt::fmt ${SPDLOG_TARGET} Boost::headers)
+shardkeep_layer(base ${FMT_LIBRARIES} ${SPDLOG_LIBRARIES} Boost::headers)
 
-shardkeep_layer(coding sk_base ${ISAL_LIBRARY})
+shardkeep_layer(coding sk_base ${ISAL_LIBRARIES})
 
 file(GLOB protos CONFIGURE_DEPENDS wire/*.proto)
-shardkeep_layer(wire sk_base protobuf::libprotobuf)
+shardkeep_layer(wire sk_base ${PROTOBUF_RUNTIME})
 protobuf_generate(TARGET sk_wire PROTOS ${protos})
 target_include_directories(sk_wire SYSTEM PUBLIC $<BUILD_INTERFACE:${CMAKE_CURRENT_BINARY_DIR}>)
 
@@ -19,9 +19,9 @@ shardkeep_layer(core/catalog sk_flow)
 
 shardkeep_layer(core/membership sk_catalog)
 
-shardkeep_layer(core/manifests sk_membership)
-
 shardkeep_layer(core/paxos sk_flow)
+
+shardkeep_layer(core/manifests sk_membership sk_paxos)
 
 shardkeep_layer(core/stripe sk_flow sk_coding)
 
@@ -33,15 +33,17 @@ shardkeep_layer(core/session sk_paxos sk_stripe)
 
 shardkeep_layer(core/holder sk_store sk_paxos sk_manifests)
 
+shardkeep_layer(core/relay sk_stripe sk_membership)
+
 shardkeep_layer(core/repair sk_holder sk_session sk_placement)
 
 shardkeep_layer(core/epoch sk_holder sk_session)
 
-shardkeep_layer(core/server sk_repair sk_gateway sk_epoch sk_disk)
+shardkeep_layer(core/server sk_relay sk_repair sk_gateway sk_epoch sk_disk)
 
 shardkeep_layer(io/file sk_base)
 
-shardkeep_layer(io/crypto sk_file OpenSSL::SSL)
+shardkeep_layer(io/crypto sk_file ${TLS_LIBRARIES})
 if(IPSEC_MB)
   include(CheckLibraryExists)
   check_library_exists(${IPSEC_MB} aes_gcm_pre_128_vaes_avx512 "" IPSEC_MB_EXPORTS_VAES)
@@ -72,7 +74,9 @@ file(CONFIGURE OUTPUT io/monitor/page.inc CONTENT "R\"page(@page@)page\"" @ONLY)
 
 shardkeep_layer(app/daemon sk_access sk_server sk_monitor sk_net sk_etcd sk_drive)
 
-shardkeep_layer(app/cli sk_client sk_daemon CLI11::CLI11 tomlplusplus::tomlplusplus)
+shardkeep_layer(app/serve sk_client sk_daemon ${BOOST_CONTEXT_LIBRARY})
+
+shardkeep_layer(app/cli sk_serve sk_client sk_daemon CLI11::CLI11 tomlplusplus::tomlplusplus)
 
 add_executable(shardkeep-program app/cli/main.cc)
 set_target_properties(shardkeep-program PROPERTIES OUTPUT_NAME shardkeep)

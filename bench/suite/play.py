@@ -22,7 +22,7 @@ from typing import Any
 
 ROOT = Path(__file__).resolve().parents[2]
 SUITE = tomllib.loads(Path(__file__).with_name("suite.toml").read_text())
-STORM_FIGURES = ("p99", "p50", "p99x", "usual", "worst")
+STORM_FIGURES = ("p99", "p50", "p99x", "barex", "busy", "usual", "worst")
 Json = dict[str, Any]
 
 
@@ -32,13 +32,14 @@ class NoReport(Exception):
 
 @dataclass(frozen=True)
 class Version:
-    """A built checkout. Its own lab plays its programs."""
+    """A built checkout. Today's lab plays its programs, unless they are from before TLS."""
 
     name: str
     folder: Path
 
     def lab(self, command: str, *flags: object, report: Path) -> Json:
-        words = [self.folder / "tools/lab", command, "--build", self.folder / "build", *flags]
+        lab = (ROOT if self.has_tls() else self.folder) / "tools/lab"
+        words = [lab, command, "--build", self.folder / "build", *flags]
         ended = subprocess.run(list(map(str, words)), capture_output=True, text=True)
         if not report.exists():
             raise NoReport(ended.stderr[-300:])
@@ -85,7 +86,7 @@ def figures_of(name: str, report: Json) -> dict[str, str]:
         *path, last = key.split(".")
         table = report
         for step in path:
-            table = table[step]
+            table = table.get(step, {})
         if last in table and key not in unknown:
             figures[word] = short(table[last], "MBps" in key or "min" in bounds.get(key, {}))
     return figures
@@ -150,7 +151,7 @@ def play(version: Version, name: str, seed: int, traces: Path | None) -> bool:
 def version_of(text: str) -> Version:
     name, _, folder = text.partition("=")
     if name.split() != [name] or not folder:
-        raise argparse.ArgumentTypeError(f"{text!r} should be NAME=FOLDER, as in old=../0.2.0")
+        raise argparse.ArgumentTypeError(f"{text!r} should be NAME=FOLDER, as in old=../old")
     for path in ("tools/lab", "build/shardkeep-load"):
         if not Path(folder, path).exists():
             raise argparse.ArgumentTypeError(f"{folder} has no {path}: run `make everything` there")

@@ -158,7 +158,7 @@ def draw(data: dict[str, Any]) -> None:
 
     plt.rcParams.update({"svg.hashsalt": "shardkeep", "svg.fonttype": "none", "font.size": 9})
     storms = list(data["storms"].values())
-    figure, panels = plt.subplots(1, 2, figsize=(7.6, 4.4), sharey=True, layout="constrained")
+    figure, panels = plt.subplots(1, 2, figsize=(7.6, 2.9), sharey=True, layout="constrained")
     for axes, (word, title) in zip(panels, data["panels"].items(), strict=True):
         for version, colour, offset in ((NEW, "#2563eb", -0.16), (OLD, "#9aa5b1", 0.16)):
             dots = [(ms, i + offset) for i, each in enumerate(storms) for ms in each[word][version]]
@@ -172,7 +172,8 @@ def draw(data: dict[str, Any]) -> None:
     panels[0].scatter(wire_ms, rows, s=110, marker="|", color="#ea8a1f", label="wire time")
     panels[0].set_yticks(rows, data["storms"])
     panels[0].invert_yaxis()
-    panels[0].legend(loc="upper left")
+    figure.legend(*panels[0].get_legend_handles_labels(), loc="lower right", ncols=3, frameon=False)
+    figure.get_layout_engine().set(rect=(0, 0.08, 1, 0.92))
     figure.suptitle(data["title"], fontweight="bold")
     figure.savefig(CHART, metadata={"Date": None, "Description": json.dumps(data)})
 

@@ -16,7 +16,7 @@ class CpuTieringSpec(TieringOffloadingSpec):
         region = SharedOffloadRegion(
             engine_id=self.config.engine_id,
             num_chunks=self.num_chunks,
-            rank=0,
+            rank=self.config.parallel.rank,
             kv_bytes_per_chunk=self.kv_bytes_per_chunk,
             cpu_page_size=self.cpu_page_size_per_worker,
         )

@@ -11,6 +11,7 @@ import tempfile
 import time
 import uuid
 from collections import Counter
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -64,6 +65,25 @@ def make_model(folder, attention="full", seed=0):
     return folder
 
 
+def make_adapter(folder, seed=0):
+    """Saves a LoRA adapter for that Llama."""
+    import safetensors.torch
+    import torch
+
+    folder.mkdir(exist_ok=True)
+    torch.manual_seed(seed)
+    modules, shapes = ["q_proj", "k_proj", "v_proj"], {"A": (8, 256), "B": (256, 8)}
+    layers = [f"base_model.model.model.layers.{number}.self_attn" for number in range(4)]
+    weights = {
+        f"{layer}.{module}.lora_{side}.weight": torch.randn(shape) / 5
+        for layer, module, (side, shape) in product(layers, modules, shapes.items())
+    }
+    safetensors.torch.save_file(weights, folder / "adapter_model.safetensors")
+    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": modules}
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+    return folder
+
+
 def tokens(seed, count):
     return random.Random(seed).choices(range(3, VOCABULARY), k=count)
 
@@ -77,8 +97,10 @@ class Answer(NamedTuple):
 class Server:
     """Starts in the background, so that several can start at once. `wait` until it is ready."""
 
-    def __init__(self, model, seeds, max_tokens=4096, connector=None, flags=(), **tier_settings):
-        """A `connector` takes the place of the one that has our tier."""
+    def __init__(
+        self, model, seeds, max_tokens=4096, connector=None, flags=(), environment=None, **settings
+    ):
+        """The `settings` are those of our tier. A `connector` takes the place of its one."""
         self._folder = tempfile.TemporaryDirectory(prefix="vllm-")
         self._socket = f"{self._folder.name}/http"
         self._log = Path(self._folder.name, "log")
@@ -93,7 +115,7 @@ class Server:
                 "spec_module_path": "cpu_offloading",
                 "cpu_bytes_to_use": _CACHE_BYTES,
                 "offload_prompt_only": False,
-                "secondary_tiers": [tier | tier_settings],
+                "secondary_tiers": [tier | settings],
             },
         }
         command = [
@@ -113,7 +135,7 @@ class Server:
                 stdin=subprocess.PIPE,
                 stdout=log,
                 stderr=log,
-                env=os.environ | _ENVIRONMENT | private,
+                env=os.environ | _ENVIRONMENT | private | (environment or {}),
                 start_new_session=True,
             )
 
@@ -187,8 +209,10 @@ class Server:
             time.sleep(0.05)
 
     def call_workers(self, method, **options):
-        body = json.dumps({"method": method, "kwargs": options})
-        self._request("POST", "/collective_rpc", body).close()
+        self.post("/collective_rpc", method=method, kwargs=options)
+
+    def post(self, path, **body):
+        self._request("POST", path, json.dumps(body) if body else None).close()
 
     def settle(self):
         """Waits until earlier requests' stores have ended, and returns the tier's counts."""

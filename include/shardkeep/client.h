@@ -12,6 +12,7 @@
 
 #include "shardkeep/result.h"
 #include "shardkeep/session.h"
+#include "shardkeep/slow_call.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {
@@ -36,6 +37,12 @@ struct ClientOptions {
   // is empty, the client uses the variable SHARDKEEP_CLUSTER, or else follows most of its seeds.
   // Either way it stays with the cluster that it has found.
   std::string cluster = {};
+  // Names the cause of each call that has taken at least `slow_after`, other than `await_changes`.
+  // It runs on the client's thread just before the call ends, so it must return quickly. It is off
+  // because it costs each request an allocation. Turn it on to learn why calls are slow
+  // (journal/decisions/libraries/slow-calls.md).
+  std::function<void(const SlowCall&)> on_slow_call = {};
+  std::chrono::milliseconds slow_after{1000};
 };
 
 // Copies of a Client refer to the same client. It stays alive until the last copy and the last of
@@ -61,10 +68,48 @@ class Client {
   // background (see Session::await_listing).
   Result<Session> resume(const std::string& name, Timeout timeout = {});
   Call resume_async(const std::string& name, Timeout timeout, Callback<Session> done);
+  // The same with a label or a condition. These are templates only so that `{}` means a Timeout.
+  template <typename = void>
+  Result<Session> resume(const std::string& name, ResumeOptions options) {
+    return claim(name, std::move(options));
+  }
+  template <typename = void>
+  Call resume_async(const std::string& name, ResumeOptions options, Callback<Session> done) {
+    return claim_async(name, std::move(options), std::move(done));
+  }
+
+  // Returns the sessions that have one of these labels, sorted by name. It may be 10 s late: a
+  // conditional resume makes a stale entry safe, and asking again finds a missing one. It fails
+  // with kUnavailable if so many nodes are silent that it could miss a session.
+  Result<std::vector<Claim>> owned_by(std::vector<std::string> owners, Timeout timeout = {});
+  Call owned_by_async(std::vector<std::string> owners, Timeout timeout,
+                      Callback<std::vector<Claim>> done);
 
   // Opens a read-only handle. The session's owner keeps its ownership.
   Result<Session> open(const std::string& name, OpenOptions options = {});
   Call open_async(const std::string& name, OpenOptions options, Callback<Session> done);
+
+  // Opens a read-only handle on a snapshot. It never changes, and does not keep the snapshot: once
+  // that has gone, reads may fail with kNotFound.
+  Result<Session> open_snapshot(const Snapshot& snapshot, Timeout timeout = {});
+  Call open_snapshot_async(const Snapshot& snapshot, Timeout timeout, Callback<Session> done);
+
+  // As `create`, for a session that starts with the snapshot's blocks, and with their names, pins
+  // and versions. It copies none, unless it would have more than 32 ancestors. It inherits no
+  // option, and nothing that is done to its parent or its siblings changes it. It counts as a use
+  // of the parent. Fails with kNotFound if the snapshot has gone.
+  Result<Session> fork(const Snapshot& from, const std::string& name, CreateOptions options = {});
+  Call fork_async(const Snapshot& from, const std::string& name, CreateOptions options,
+                  Callback<Session> done);
+
+  // Returns the session's snapshots, oldest first.
+  Result<std::vector<Snapshot>> snapshots(const std::string& name, Timeout timeout = {});
+  Call snapshots_async(const std::string& name, Timeout timeout,
+                       Callback<std::vector<Snapshot>> done);
+
+  // Drops a snapshot. Its children keep their blocks. Fails with kNotFound if it has gone already.
+  Status drop(const Snapshot& snapshot, Timeout timeout = {});
+  Call drop_async(const Snapshot& snapshot, Timeout timeout, Callback<Ok> done);
 
   // Makes a session whose end is lost writable again, in the state that `salvage` shows.
   // Acknowledged writes may be missing from it, and all of its handles are fenced. Any other
@@ -89,16 +134,21 @@ class Client {
   Call remove_async(const std::string& name, RemoveOptions options, Callback<Ok> done);
 
   // Deletes the sessions that start with `prefix` and whose end is lost for good, so that a resume
-  // of them fails with kLost. The timeout applies to each session.
-  Result<LostSessions> remove_lost(const std::string& prefix, Timeout timeout = {});
-  // The same, and it calls `on_removed` on the client's thread as each session goes.
-  Result<LostSessions> remove_lost(const std::string& prefix, Timeout timeout,
-                                   std::function<void(const std::string&)> on_removed);
+  // of them fails with kLost. The timeout applies to each session. If `on_removed` is given, it
+  // runs on the client's thread as each session goes.
+  Result<LostSessions> remove_lost(const std::string& prefix, Timeout timeout = {},
+                                   std::function<void(const std::string&)> on_removed = {});
   Call remove_lost_async(const std::string& prefix, Timeout timeout, Callback<LostSessions> done);
 
   // Adds up what all nodes hold of the sessions that this client may use. It needs no etcd.
   Result<Usage> usage(UsageOptions options = {});
   Call usage_async(UsageOptions options, Callback<Usage> done);
+
+  // Replaces the access token with another of the same tenant, once a node has accepted it. Its
+  // limits hold from then on. Calls in progress go on, and all handles stay, also those whose calls
+  // have failed with kDenied. After an error the old token stays in force.
+  Status set_token(const std::string& token, Timeout timeout = {});
+  Call set_token_async(const std::string& token, Timeout timeout, Callback<Ok> done);
 
   // Returns counters of what this client has done so far, such as "net.bytes_received",
   // "net.bytes_sent", "read.hedges" and "write.hedges". Counters that are still 0 are omitted.
@@ -115,6 +165,8 @@ class Client {
  private:
   friend class Importer;
   explicit Client(std::shared_ptr<Impl> impl);
+  Result<Session> claim(const std::string& name, ResumeOptions options);
+  Call claim_async(const std::string& name, ResumeOptions options, Callback<Session> done);
   std::shared_ptr<Impl> impl_;
 };
 

@@ -5,6 +5,7 @@
 #include <concepts>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -21,14 +22,26 @@ enum class ErrorCode : uint8_t {
   kInDoubt,      // A write may or may not take effect. If it does, it keeps its order.
   kNotFound,
   kExists,
-  kFull,     // The cluster has no free memory. Acknowledged data is not affected.
-  kInvalid,  // An argument is wrong or the handle is closed. The message says what is wrong.
-  kDenied,   // The token forbids the call or has expired. The handle will not work again.
+  kFull,      // The cluster has no free memory. Acknowledged data is not affected.
+  kInvalid,   // An argument is wrong or the handle is closed. The message says what is wrong.
+  kDenied,    // The token forbids the call or has expired. See Client::set_token.
+  kConflict,  // A conditional resume has found another generation, and has fenced nobody.
 };
 
 // Returns the code's name: "lost", "lost_for_now", "fenced", "unavailable", "in_doubt",
-// "not_found", "exists", "full", "invalid" or "denied".
+// "not_found", "exists", "full", "invalid", "denied" or "conflict".
 std::string_view name_of(ErrorCode code);
+
+// Who has a session.
+struct Claim {
+  std::string name;   // Of the session.
+  std::string owner;  // The label that its creator or its last resumer gave. Empty is none.
+  // Positive, and below 2^63. It rises with every resume, and a later session of the same name has
+  // higher ones, so it can fence writes to other systems too.
+  uint64_t generation = 0;
+
+  bool operator==(const Claim&) const = default;
+};
 
 struct Error {
   ErrorCode code = ErrorCode::kInvalid;
@@ -41,6 +54,8 @@ struct Error {
   // With kNotFound and kFenced: the session was deleted because its time to live had passed. The
   // cluster remembers that only for a while, so false proves nothing.
   bool expired = false;
+  // With kConflict: the owner and the generation that the call has found.
+  std::shared_ptr<const Claim> claim = {};
 
   // Whether this is kLost or kLostForNow. Only kLost is a reason to erase anything.
   bool is_loss() const { return code == ErrorCode::kLost || code == ErrorCode::kLostForNow; }

@@ -14,11 +14,12 @@
 // The library uses the caller's buffers in place. A buffer must stay valid and untouched until the
 // call has ended. After a failed read, it holds no data.
 //
-// The writes are `append`, `append_batch`, `extend`, `write`, `truncate` and `demote`. To pipeline
-// them, make the next without waiting. If one fails, for any reason, so do those made before its
-// callback runs, by any thread. As that can be at any moment, give all of them the same
-// `options.pipeline`: then they cannot leave a hole. A write that fails only for being behind
-// another is kUnavailable, unless the cause applies to it too: kFull, kFenced, kDenied or kInDoubt.
+// The writes are `append`, `append_batch`, `extend`, `write`, `truncate`, `demote`, `commit` and
+// `rewind`. To pipeline them, make the next without waiting. If one fails, for any reason, so do
+// those made before its callback runs, by any thread. As that can be at any moment, give all of
+// them the same `options.pipeline`: then they cannot leave a hole. A write that fails only for
+// being behind another is kUnavailable, unless the cause applies to it too: kFull, kFenced, kDenied
+// or kInDoubt.
 #pragma once
 
 #include <memory>
@@ -27,7 +28,10 @@
 #include <string>
 #include <vector>
 
+#include "shardkeep/changes.h"
+#include "shardkeep/commit.h"
 #include "shardkeep/result.h"
+#include "shardkeep/snapshot.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {
@@ -78,7 +82,7 @@ class Session {
   Call append_async(std::span<const std::byte> data, WriteOptions options, Callback<uint32_t> done);
 
   // Appends the blocks as a pipeline, and returns the index or the error of each. If one fails, so
-  // do all behind it.
+  // do all behind it. It is not atomic: a failure or a crash may leave the first few. See `commit`.
   Results<uint32_t> append_batch(std::vector<BlockToAppend> blocks,
                                  AppendBatchOptions options = {});
   Call append_batch_async(std::vector<BlockToAppend> blocks, AppendBatchOptions options,
@@ -105,6 +109,25 @@ class Session {
   Result<Truncation> truncate(uint32_t blocks, EditOptions options = {});
   Call truncate_async(uint32_t blocks, EditOptions options, Callback<Truncation> done);
 
+  // Makes all of the changes or none, whatever fails. No resume, stream, `restore` or export sees
+  // a part of them. It is one write of a pipeline, and the timeout is for all of it. Its limits are
+  // kMaxCommitBytes and kMaxCommitChanges, and the old and the new blocks must fit side by side
+  // until it ends. A truncation in it waits as `truncate` does. An empty commit changes nothing.
+  Result<Committed> commit(Commit changes, EditOptions options = {});
+  Call commit_async(Commit changes, EditOptions options, Callback<Committed> done);
+
+  // Takes a snapshot of a forkable session, which copies nothing. It has every write that was
+  // acknowledged before the call, and an owner's first waits for the writes ahead of it. A
+  // read-only handle can take one too, and fences nobody. After kInDoubt, see Client::snapshots.
+  Result<Snapshot> snapshot(SnapshotOptions options = {});
+  Call snapshot_async(SnapshotOptions options, Callback<Snapshot> done);
+
+  // Gives the session the blocks of one of its snapshots again, with their names, pins and
+  // versions. It is one commit that copies the blocks which differ, so it has a commit's limits.
+  // Later snapshots stay.
+  Status rewind(const Snapshot& to, EditOptions options = {});
+  Call rewind_async(const Snapshot& to, EditOptions options, Callback<Ok> done);
+
   // Waits until every block of the critical window has a critical block's parity, as of this
   // owner's last acknowledged write or later. It fails with kUnavailable if that takes too long.
   Status await_protection(Timeout timeout = {});
@@ -121,6 +144,12 @@ class Session {
   Status set_ttl(std::chrono::milliseconds ttl, Timeout timeout = {});
   Call set_ttl_async(std::chrono::milliseconds ttl, Timeout timeout, Callback<Ok> done);
 
+  // Clears the owner's label, so that Client::owned_by no longer finds the session. The generation
+  // stays, and this handle goes on as the owner. It is no part of a pipeline. After kInDoubt, call
+  // it again.
+  Status release(Timeout timeout = {});
+  Call release_async(Timeout timeout, Callback<Ok> done);
+
   // Gives a draft its name, once the writes before this call are acknowledged. Others find either
   // what had the name before, or all of the draft. The handle goes on as the session's owner. A
   // draft with a block that cannot be read is refused with that loss. After kExists, or kLost for a
@@ -128,8 +157,9 @@ class Session {
   // begins anew after each GiB, or 16,384 blocks, that have been checked.
   Status publish(PublishOptions options = {});
   Call publish_async(PublishOptions options, Callback<Ok> done);
-  // Deletes a draft, which then can never be published. Fails with kInvalid if it has been, and
-  // with kInDoubt if it will be as soon as the session that it replaces can be deleted.
+  // Deletes a draft, which then can never be published. Fails with kInvalid if it has been. After
+  // kInDoubt, call it again: the draft may be gone, or may get its name as soon as the session that
+  // it replaces can be deleted.
   Status discard(Timeout timeout = {});
   Call discard_async(Timeout timeout, Callback<Ok> done);
 
@@ -166,6 +196,16 @@ class Session {
   Status refresh(Timeout timeout = {});
   Call refresh_async(Timeout timeout, Callback<Ok> done);
 
+  // For a read-only handle: waits until the session or its owner has changed, and refreshes the
+  // handle. It reports what was written since the previous call or the `open`, whatever the handle
+  // has read meanwhile, or nothing if the timeout has passed without a change. Either answer covers
+  // every write that was acknowledged before the call. A deletion or replacement is kNotFound.
+  //
+  // Only one call may be in progress. Changes whose call failed or was cancelled come with the
+  // next. If nodes are slow, it may outlast its timeout by as much again, but by 2 to 10 s.
+  Result<std::optional<Changes>> await_changes(Timeout timeout = {});
+  Call await_changes_async(Timeout timeout, Callback<std::optional<Changes>> done);
+
   // Waits until the handle has the header of every block. Only a handle from `resume`
   // can lack some, for about a microsecond for each block of the session. Reads,
   // streams and writes wait by themselves for the headers that they need.
@@ -179,6 +219,10 @@ class Session {
   // By its creator's clock. It is empty if that client was too old to say.
   std::optional<std::chrono::sys_seconds> created_at() const;
   SessionOptions options() const;
+  // As in Claim. An owner's handle keeps its own two values, even once it is fenced. The generation
+  // of a draft rises when it is published.
+  std::string owner() const;
+  uint64_t generation() const;
   // Empty unless the session was recovered before this handle was opened.
   std::optional<Recovered> recovered() const;
   uint32_t size() const;

@@ -92,7 +92,7 @@ void Client::claim(const load::SessionPlan& plan, std::function<void()> done) {
   step_ = context_->catalog_client.lookup(plan.name, Freshness::kMaybeStale, [=, this](auto view) {
     const HandleId owner{open_extent(view->manifest()).mark().owner()};
     opening_ = std::make_unique<Handle>(*context_);
-    step_ = opening_->start(*view, log_end::Claim{owner}, Headers::kAll, on_open);
+    step_ = opening_->start(*view, log_end::Resume{owner}, Headers::kAll, on_open);
   });
 }
 

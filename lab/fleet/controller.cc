@@ -65,7 +65,8 @@ Json Controller::start_nodes() {
 Json Controller::add_sessions(const Json& command) {
   for (const auto& json : command.at("sessions").as_array()) {
     const Json& plan = json.as_object();
-    sessions_.push_back({load::parse_plan(plan), number<size_t>(plan, "host")});
+    sessions_.push_back(
+        {load::parse_plan(plan), number<size_t>(plan, "host"), text(plan, "parent")});
   }
   return {};
 }

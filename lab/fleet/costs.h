@@ -1,5 +1,5 @@
 // The times that the simulator charges for the network, the CPU and etcd. Where each figure comes
-// from, and how well runs agree with real ones, is in journal/fleet-simulator.md.
+// from, and how well runs agree with real ones, is in journal/decisions/testing/fleet-simulator.md.
 #pragma once
 
 #include "base/runtime.h"

@@ -80,6 +80,11 @@ class Etcd::Connection final : public Kv {
     return client_.after(costs.etcd_consensus, [done = std::move(done)] { done(Ok{}); });
   }
 
+  // Compactions cost nothing here, so their pace does not matter.
+  Pending size_in_use(Callback<uint64_t> done) override {
+    return client_.after(costs.etcd_consensus, [done = std::move(done)] { done(uint64_t{0}); });
+  }
+
  private:
   Etcd& etcd_;
   Process& client_;

@@ -1,6 +1,7 @@
 #include "lab/fleet/fragment_check.h"
 
 #include "core/paxos/roll.h"
+#include "core/session/records/inheritance.h"
 #include "core/stripe/scatter.h"
 #include "wire/cluster.pb.h"
 #include "wire/extent.h"
@@ -94,6 +95,7 @@ Finding check_fragments(const Cluster& cluster, const Log& log, wire::Manifest m
   Finding finding;
   for (uint32_t index = 0; index < log.table().size(); ++index) {
     const Version* version = log.table().version(index);
+    if (version && is_inherited(version->place.position)) continue;  // Its parent is checked.
     const wire::Extent* extent = version ? find_extent(manifest, version->extent) : nullptr;
     const int intact = extent ? intact_fragments(holdings[version->extent], version->record()) : 0;
     if (extent && intact >= static_cast<int>(extent->code().k())) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/paxos/mark.h"
+#include "core/paxos/snapshots.h"
 #include "core/placement/code.h"
 #include "core/placement/placement.h"
 #include "core/session/context/context.h"
@@ -12,6 +13,8 @@ namespace {
 
 using Header = wire::RecordHeader;
 
+constexpr uint64_t kSnapshotId = 1;
+
 Header::Class class_of(const load::SessionPlan& plan, size_t index, size_t blocks) {
   if (index < plan.pinned_blocks(blocks)) return Header::PINNED;
   const bool in_window = index < plan.critical_first || blocks - index <= plan.critical_last;
@@ -21,6 +24,7 @@ Header::Class class_of(const load::SessionPlan& plan, size_t index, size_t block
 // The last extent is the open one, and may be empty.
 void cut_into_extents(PreloadedSession& session, const wire::Code& code) {
   const Limits limits;
+  if (!session.parent.empty()) session.plan.critical_share = 1;
   const std::vector<uint32_t> sizes = session.plan.draw_preload();
   PreloadedExtent empty{code.k(), static_cast<uint32_t>(bulk_spread(code).target),
                         static_cast<uint32_t>(critical_spread(code).target)};
@@ -34,6 +38,25 @@ void cut_into_extents(PreloadedSession& session, const wire::Code& code) {
     bytes = 0;
     empty.first_index = index + 1;
     session.extents.push_back(empty);
+  }
+}
+
+void add_snapshot(wire::Manifest& manifest, const wire::Mark& end) {
+  manifest.mutable_forkable()->set_snapshots_taken(1);
+  wire::Snapshot& snapshot = *manifest.mutable_forkable()->add_snapshots();
+  snapshot.set_id(kSnapshotId);
+  *snapshot.mutable_at() = moment_of(open_extent(manifest).position(), end);
+  for (const wire::Extent& extent : manifest.extents()) snapshot.add_extents(extent.id());
+}
+
+// A parent comes before its forks.
+void add_bases(std::deque<PreloadedSession>& sessions) {
+  const wire::Manifest* parent = nullptr;
+  for (PreloadedSession& session : sessions) {
+    if (session.parent == session.plan.name) parent = &session.manifest;
+    if (session.parent.empty() || parent == &session.manifest) continue;
+    session.manifest.add_bases()->set_snapshot(kSnapshotId);
+    inherit(session.manifest, *parent);
   }
 }
 
@@ -80,6 +103,7 @@ class PlacementContext {
     mark.set_blocks(contents.first_index + contents.blocks.size());
     mark.set_closed(position + 1 < session.extents.size());
     if (mark.closed()) *extent.mutable_mark() = mark;
+    if (!mark.closed() && session.parent == manifest.name()) add_snapshot(manifest, mark);
     for (const size_t rack : racks) {
       Site& site = choose_in(topology_.racks()[rack]);
       wire::Holder& holder = *extent.add_slots()->mutable_holder();
@@ -165,6 +189,7 @@ void preload(Cluster& cluster, std::deque<PreloadedSession>& sessions) {
       return session->manifest.extents_size() == std::ssize(session->extents);
     });
   }
+  add_bases(sessions);
 }
 
 Publisher::Publisher(Cluster& cluster, Process& process, std::function<void()> ready)

@@ -11,6 +11,7 @@ namespace shardkeep::fleet {
 struct PreloadedSession {
   load::SessionPlan plan;
   size_t host = 0;
+  std::string parent;  // Empty, or the session that it is a fork of. The parent names itself.
   wire::Manifest manifest;
   std::vector<PreloadedExtent> extents;  // The nodes' records point here.
   // The nodes of the slots that got fragments, for each extent in turn.

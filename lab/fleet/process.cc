@@ -4,6 +4,7 @@
 
 #include "lab/fleet/costs.h"
 #include "lab/fleet/traffic_class.h"
+#include "wire/relay.h"
 
 namespace shardkeep::fleet {
 namespace {
@@ -244,7 +245,6 @@ Pending Process::call(const Address& to, const wire::Request& request, CallBuffe
   choose_connection(*call, message, class_of(request.priority()), bytes);
   const TrafficClass traffic = message.traffic;
   message.queue = queue_for(outbound_class(traffic));
-  message.request_priority = request.priority();
   message.rank = net::rank_of(request, {});
   if (!message.rank) message.rank = rank_of_connection(traffic);
   if (bytes == 0 || callee == &host_) {
@@ -334,7 +334,9 @@ void Process::charge_for_receiving(const Message& message) {
 void Process::on_request(Message& message) {
   charge_for_receiving(message);
   Parsed<wire::Request> parsed(message.header);
-  const wire::Request& request = parsed.get();
+  wire::Request& request = parsed.get();
+  if (needs_its_host(request))
+    request.set_from_host(std::string(host_in(Network::address_of(message.callers_host))));
   Bytes payload;
   if (message.payload_bytes > 0)
     payload = service_->receive_buffer_for(request, message.payload_bytes);
@@ -379,7 +381,6 @@ void Process::on_reply(Message& message) {
 
 void Process::take(std::unique_ptr<Task> task) {
   if (!alive_) return;
-  scheduler_.note(task->request_priority);
   if (task->rank) {
     const net::Rank rank{task->rank->level, task->rank->due + now().time_since_epoch()};
     const auto place = ranked_tasks_.insert(ranked_tasks_.end(), {std::move(task)});

@@ -22,7 +22,6 @@ class Task : public Packet {
 
   // Its place in the scheduler if it arrived at time zero. Without one, it runs as it arrives.
   std::optional<net::Rank> rank;
-  wire::Priority request_priority = wire::CONTROL;
 };
 
 // A call that a process has made, and whose answer it may still want.

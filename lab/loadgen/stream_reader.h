@@ -26,7 +26,7 @@ class StreamReader : public std::enable_shared_from_this<StreamReader> {
 
   BlockStream open(OpenSession& handle, Blocks which);
   void ask();
-  void record(const Block& block, Time time);
+  void record(const Block& block, ContentId content, Time time);
 
   RealBackend& backend_;
   const bool keep_;

@@ -8,10 +8,10 @@ WINDOW_S = 5
 _WINDOW_STEP_S = 0.1
 
 
-def spread(milliseconds) -> dict:
+def spread(milliseconds, with_p90=False) -> dict:
     ordered = sorted(milliseconds)
-    figures = {"p50": 50, "p99": 99, "max": 100}
-    return {"n": len(ordered)} | {key: _finite(_rank(ordered, p)) for key, p in figures.items()}
+    figures = {"p50": 50} | ({"p90": 90} if with_p90 else {}) | {"p99": 99, "max": 100}
+    return {"n": len(ordered)} | {key: _finite(rank(ordered, p)) for key, p in figures.items()}
 
 
 def worst_window(timed, duration_s) -> dict:
@@ -24,7 +24,7 @@ def worst_window(timed, duration_s) -> dict:
         milliseconds[bisect.bisect_left(dues, start) : bisect.bisect_left(dues, start + WINDOW_S)]
         for start in starts
     )
-    return spread(max(windows, key=lambda window: _rank(sorted(window), 99)))
+    return spread(max(windows, key=lambda window: rank(sorted(window), 99)))
 
 
 def ratio(numerator, denominator) -> float | None:
@@ -33,7 +33,7 @@ def ratio(numerator, denominator) -> float | None:
     return numerator / denominator
 
 
-def _rank(ordered, percent):
+def rank(ordered, percent):
     """The nearest rank, upwards: of fewer than a hundred values, p99 is the largest."""
     return ordered[-(-len(ordered) * percent // 100) - 1] if ordered else 0
 

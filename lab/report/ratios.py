@@ -1,6 +1,7 @@
 """The report's ratios of one spread to another, such as a resume's time over its wire time."""
 
-from .percentiles import ratio
+from .percentiles import ratio, spread
+from .resumes import Resume
 
 
 def spread_ratios(figures) -> dict:
@@ -11,6 +12,22 @@ def spread_ratios(figures) -> dict:
 def empty_ratios(figures) -> list[str]:
     """The names of the ratios that have no calls on one side, and so say nothing."""
     return [name for name, (_, *spreads) in _terms(figures).items() if _is_empty(*spreads)]
+
+
+def bare_ratios(ready: list[Resume], whole: list[Resume]) -> dict[str, float | None]:
+    """Over the resumes that were replayed: those that count as ready, and as having read all."""
+
+    def over_bare(percentile: str, times: list[tuple[float | None, float | None]]) -> float | None:
+        replayed = [pair for pair in times if pair[1] is not None]
+        measured, bare = (spread(pair[side] for pair in replayed) for side in (0, 1))
+        return _divide(percentile, measured, [bare])
+
+    ready_times = [(resume.ready_ms, resume.bare_ms) for resume in ready]
+    return {
+        "resume_over_bare": over_bare("p99", ready_times),
+        "resume_p50_over_bare": over_bare("p50", ready_times),
+        "resume_all_over_bare": over_bare("p99", [(r.all_ms, r.all_bare_ms) for r in whole]),
+    }
 
 
 def _terms(figures):

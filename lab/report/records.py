@@ -28,6 +28,7 @@ class Records:
             for kind in ("faults", "moves", "samples", "damage")
         )
         self.bare, self.footprints = run_dir.notes("bare"), run_dir.notes("footprints")
+        self.replay, self.cores = run_dir.notes("replay"), run_dir.notes("cores")
         self.resumed = {move["session"] for move in self.moves}
         self.fault_spans = self._fault_spans()
         self.first_fault_s = min((span.start_s for _, _, span in self.fault_spans), default=None)

@@ -3,14 +3,17 @@
 import collections
 import statistics
 
+from .cores import add_own_times, core_figures
 from .histories import NEVER
 from .outcomes import ERROR_KINDS, Outcomes, sort_outcomes
 from .percentiles import ratio, spread, worst_window
-from .ratios import empty_ratios, spread_ratios
+from .ratios import bare_ratios, empty_ratios, spread_ratios
 from .records import Span
 from .recovery import recovery_figures
 from .resources import memory_figures, node_figures, repair_figures, traffic_figures
 from .resumes import measure_resumes
+
+_RESUME_PHASES = ("returned", "first_block", "critical", "appended", "ready")
 
 
 class Phases:
@@ -61,6 +64,7 @@ class Report:
         self._workload = records.scenario.workload
         self._was_read_back = records.facts.get("read_back", False)
         self.resumes = measure_resumes(records)
+        add_own_times(records, self.resumes)
         self._repair = repair_figures(records, verdict["blocks_degraded_at_end"])
         self.phases = Phases(records, self.resumes, self._repair, verdict["blocks_degraded_at_end"])
         self._by_group = sort_outcomes(records)
@@ -87,7 +91,8 @@ class Report:
             **memory_figures(self.records),
             **traffic_figures(self.records),
             **node_figures(self.records),
-            "ratios": self._ratios(shared),
+            **core_figures(self.records, self.resumes),
+            "ratios": self._ratios(shared) | shared["ratios"],
             "empty_ratios": empty_ratios(shared),
             "groups": {name: self._of_groups([name], self._by_group[name]) for name in groups},
             "violation_details": verdict.get("details", [])[:100],
@@ -119,6 +124,13 @@ class Report:
             "resume_wire_ms": spread(resume.wire_ms for resume in ready),
             "resume_all_ms": spread(resume.all_ms for resume in whole),
             "resume_all_wire_ms": spread(resume.all_wire_ms for resume in whole),
+            "resume_bare_ms": spread(r.bare_ms for r in ready if r.bare_ms is not None),
+            "resume_all_bare_ms": spread(r.all_bare_ms for r in whole if r.all_bare_ms is not None),
+            "resume_phases_ms": {
+                phase: spread((getattr(resume, f"{phase}_ms") for resume in ready), with_p90=True)
+                for phase in _RESUME_PHASES
+            },
+            "ratios": bare_ratios(ready, whole),
             "lost_verdict_ms": spread(outcomes.lost_verdicts_ms + told_lost_ms),
             "read_ms": self._by_phase(outcomes.reads),
             "append_ms": self._by_phase(outcomes.appends),

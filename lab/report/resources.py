@@ -14,13 +14,10 @@ from .percentiles import ratio
 def repair_figures(records, degraded_at_end) -> dict:
     samples = records.samples
     last = samples[-1] if samples else {}
-    totals = [(sample["rebuilt"] or 0) + (sample["moved"] or 0) for sample in samples]
-    first_fault_s = records.first_targeted_fault_s
-    busy = [  # From the sample before repair did something, to the one after.
-        [max(0, records.seconds(samples[j]["t"]) - first_fault_s) for j in (i - 1, i)]
-        for i in range(1, len(samples))
-        if totals[i] > totals[i - 1] and first_fault_s is not None
-    ]
+    busy = _spans_of_growth(records, ("rebuilt", "moved"))
+    # Fragments on spare slots restore no votes, so a repair has not ended until its last roll.
+    rolling = _spans_of_growth(records, ("rolled",))
+    ends_s = [end_s for _, end_s in busy + rolling]
     # Nodes report a counter only once it has moved. Silence is 0 unless work was left undone.
     silence = 0 if busy or degraded_at_end == 0 else None
     return {
@@ -30,10 +27,21 @@ def repair_figures(records, degraded_at_end) -> dict:
         "bytes_rebuilt": last.get("rebuilt") or silence,
         "bytes_moved": last.get("moved") or silence,
         "started_s": busy[0][1] if busy else None,
-        "finished_s": busy[-1][1] if busy and degraded_at_end == 0 else None,
+        "finished_s": max(ends_s) if busy and degraded_at_end == 0 else None,
         "span_s": busy[-1][1] - busy[0][0] if busy and degraded_at_end == 0 else None,
         "wire_s": _repair_wire_s(records),
     }
+
+
+def _spans_of_growth(records, keys: tuple[str, ...]) -> list[list[float]]:
+    """Each goes from the sample before those counters grew to the one after."""
+    samples, first_fault_s = records.samples, records.first_targeted_fault_s
+    totals = [sum(sample.get(key) or 0 for key in keys) for sample in samples]
+    return [
+        [max(0, records.seconds(samples[j]["t"]) - first_fault_s) for j in (i - 1, i)]
+        for i in range(1, len(samples))
+        if totals[i] > totals[i - 1] and first_fault_s is not None
+    ]
 
 
 def _repair_wire_s(records):

@@ -5,7 +5,7 @@ import textwrap
 from lab.scenario.units import MiB
 
 _RESUME_ROWS = 64
-_RESUME_TIMES = ("wire", "returned", "critical", "appended", "ready", "all_wire", "all")
+_RESUME_TIMES = ("wire", "bare", "returned", "critical", "appended", "ready", "all_wire", "all")
 
 
 def summarize(figures, expectations) -> str:
@@ -21,6 +21,8 @@ def summarize(figures, expectations) -> str:
         _counters("client counters", figures["client_counters"]),
         _counters("node counters", figures["node_counters"]),
         _spreads(figures),
+        _phases(figures["resume_phases_ms"]),
+        _cores(figures["storm_cpu"]["until_last"]),
         _totals(figures),
         _problems(figures),
         _expectations(expectations),
@@ -65,12 +67,26 @@ def _counters(title, counters):
 
 
 def _spreads(figures):
-    names = ("resume", "resume_wire", "resume_all", "resume_all_wire", "lost_verdict", "lab_lag")
-    spreads = {name: figures[f"{name}_ms"] for name in names}
+    names = [f"resume{part}{kind}" for part in ("", "_all") for kind in ("", "_wire", "_bare")]
+    spreads = {name: figures[f"{name}_ms"] for name in (*names, "lost_verdict", "lab_lag")}
     for name in ("read", "append"):
         spreads |= {f"{name} {phase}": spread for phase, spread in figures[f"{name}_ms"].items()}
     rows = [[name, *spread.values()] for name, spread in spreads.items() if spread["n"]]
     return rows and _table([["ms", "n", "p50", "p99", "max"], *rows])
+
+
+def _phases(phases: dict) -> list[str]:
+    rows = [[name, *spread.values()] for name, spread in phases.items() if spread["n"]]
+    return rows and _table([["resumes' phases, ms", *phases["ready"]], *rows])
+
+
+def _cores(usage: dict) -> list[str]:
+    if usage["span_ms"] is None:
+        return []
+    rows = [[role, *figures.values()] for role, figures in usage.items() if type(figures) is dict]
+    title = f"{usage['cores']} cores were {usage['busy']:.0%} busy"
+    title += f" in the {usage['span_ms']:.0f} ms of the first storm"
+    return [title, *_table([["", *usage["nodes"]], *rows])]
 
 
 def _totals(figures):

@@ -48,6 +48,7 @@ class SessionPlan:
             "skew": group.skew,
             "recreated_at_s": self.recreated_at_s,
             "turns": self.turns,
+            "parent": f"{group.name}-0" if group.forks else "",
         }
 
     def paced_read_rate(self) -> float:
@@ -72,6 +73,8 @@ def draw_sessions(workload, layout, seed, trace_dirs=()) -> list[SessionPlan]:
         for i, weight in enumerate(shuffled(_zipf_weights(group.sessions, group.skew), draw)):
             if recordings:
                 (_, _, preload_bytes), *turns = next(recordings)
+            elif group.forks and i > 0:
+                preload_bytes, turns = 0, []
             else:
                 preload_bytes, turns = _truncated_pareto(group.size, draw), []
             name = f"{group.name}-{i}"

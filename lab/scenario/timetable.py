@@ -21,6 +21,7 @@ class Move:
     by_event: bool = False
     read_all: bool = False
     zombie: bool = False
+    follow_s: float = 0  # For so long before, the new owner keeps the critical blocks.
 
     def record(self, process) -> dict:
         """For moves.jsonl."""
@@ -142,7 +143,8 @@ class Timetable:
                 fault.kind == "cut" and source in fault.hosts for fault in begun
             )
             read_all = bool(event and event.read == "all")
-            moves.append(Move(name, source, host, wave_s, bool(event), read_all, zombie))
+            follow_s = event.follow_s if event else 0
+            moves.append(Move(name, source, host, wave_s, bool(event), read_all, zombie, follow_s))
         return moves
 
     def _assign_host(self, allowed, now):

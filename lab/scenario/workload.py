@@ -61,6 +61,7 @@ class Group:
     lifetime_s: float | None
     skew: float
     trace: Trace | None
+    forks: bool = False
 
 
 @dataclass(frozen=True)
@@ -86,6 +87,7 @@ class Event:
     over_s: float = 0
     read: str = "critical"
     zombie: bool = False
+    follow_s: float = 0
 
 
 @dataclass(frozen=True)
@@ -200,9 +202,12 @@ def _group(where, values):
             lifetime_s=table.get("lifetime", positive(units.seconds), None),
             skew=table.get("skew", tables.number, 0),
             trace=table.get("trace", _trace, None),
+            forks=table.get("forks", tables.flag, False),
         )
     if (group.size is None) == (group.trace is None):
         raise LabError(f"{where}: give either size or trace")
+    if group.forks and (group.trace or group.append_rate or group.read_rate or group.lifetime_s):
+        raise LabError(f"{where}: forks only resume, so give them no rates, trace or lifetime")
     if group.block[0] < MIN_BLOCK_BYTES or group.block[1] > MAX_BLOCK_BYTES:
         raise LabError(f"{where}: block should be between 8B and 16MiB")
     return group
@@ -282,6 +287,7 @@ def _resume_keys(table):
         "group": table.get("group", tables.text),
         "over_s": table.get("over", units.seconds, 0),
         "read": table.get("read", tables.one_of("critical", "all"), "critical"),
+        "follow_s": table.get("follow", units.seconds, 0),
         "zombie": table.get("zombie", tables.flag, False),
     }
 

@@ -113,6 +113,7 @@ class Kubernetes:
             status = {
                 "observedGeneration": generation,
                 "desiredNumberScheduled": len(self.machines),
+                "numberMisscheduled": 0,
             }
             metadata = self.revisions[-1]["metadata"] | {"generation": generation}
             return self.revisions[-1] | {"metadata": metadata, "status": status}

@@ -9,6 +9,8 @@ from lmcache.v1.distributed.config import parse_args
 from lmcache.v1.distributed.l2_adapters import create_l2_adapter
 from lmcache.v1.platform import consume_fd
 
+SALTED = "shardkeep.salted."  # As the guide has it.
+
 
 def ours(seeds, **settings):
     plugin = {
@@ -32,8 +34,8 @@ def layout_of(chunk_bytes, dtype=torch.bfloat16):
     return MemoryLayoutDesc([torch.Size([2, 1, 256, chunk_bytes // 1024])], [dtype])
 
 
-def keys_of(hashes, model_name="m", kv_rank=0, **fields):
-    return [ObjectKey(each, model_name, kv_rank, **fields) for each in hashes]
+def keys_of(hashes, model_name="m", kv_rank=0, cache_salt=SALTED, **fields):
+    return [ObjectKey(it, model_name, kv_rank, cache_salt=cache_salt, **fields) for it in hashes]
 
 
 class Direct:

@@ -1,5 +1,6 @@
 """The plugin under LMCache's own manager of storage, which is called as its server calls it."""
 
+import hashlib
 import json
 import random
 import re
@@ -16,7 +17,7 @@ import shardkeep
 import torch
 from lmcache.v1.distributed.api import GroupedObjectKeys, MemoryLayoutDesc, PrefetchTaskSpec
 from lmcache.v1.distributed.storage_manager import StorageManager, l1_owners_of
-from lmcache_parts import Direct, configure, keys_of, layout_of, ours
+from lmcache_parts import SALTED, Direct, configure, keys_of, layout_of, ours
 from shardkeep.lmcache import ShardkeepAdapter
 
 LAYOUT = layout_of(64 << 10)
@@ -152,7 +153,7 @@ def test_no_two_models_layouts_ranks_or_salts_share_a_chunk(start):
     for fields in (
         {"model_name": "n"},
         {"kv_rank": 1},
-        {"cache_salt": "s"},
+        {"cache_salt": SALTED + "s"},
         {"object_group_id": 1},
     ):
         assert other.fetch(chunks("a", **fields), layouts=[LAYOUT] * 2) == 0
@@ -160,6 +161,25 @@ def test_no_two_models_layouts_ranks_or_salts_share_a_chunk(start):
     for layout in (turned, layout_of(64 << 10, torch.float16)):
         assert other.fetch(chunks("a"), layouts=[layout]) == 0
     assert [start(revision="v2").fetch(chunks("a")), other.fetch(chunks("a"))] == [0, 1]
+
+
+@pytest.mark.parametrize("salt", ["", "mine", "0" * 64])
+def test_a_key_that_no_connector_has_salted_is_neither_stored_nor_found(start, caplog, salt):
+    start().store(chunks("ab", cache_salt=SALTED + salt))
+    server = start()
+    assert server.fetch(chunks("ab", cache_salt=salt)) == 0
+    server.store(chunks("XYZ", cache_salt=salt))
+    assert server.outcomes() == {"lookup.unsalted": 2, "store.unsalted": 3}
+    assert caplog.text.count('"kv_connector_module_path": "shardkeep.vllm.lmcache"') == 1
+    assert server.fetch(chunks("ab", cache_salt=SALTED + salt)) == 2
+
+
+def test_a_chunk_keeps_the_name_that_it_had_before_salts_were_marked(own_cluster, start):
+    start(own_cluster).store(chunks("a", cache_salt=SALTED + "f" * 64))
+    client, stored = own_cluster.connect(), hashlib.sha256(b"f" * 64 + b"\0a").hexdigest()
+    assert stored in {
+        block.name for name in client.sessions() for block in client.open(name).list()
+    }
 
 
 def test_a_lost_chunk_is_a_miss_and_is_stored_again(start, own_cluster):

@@ -5,9 +5,11 @@ import uuid
 from types import SimpleNamespace
 from unittest.mock import Mock
 
+import huggingface_hub
 import pytest
 import shardkeep
 import torch
+from hub import download
 from lmcache.integration.vllm import lmcache_mp_connector
 from shardkeep.vllm.lmcache import LMCacheMPConnector
 from vllm import SamplingParams
@@ -28,10 +30,24 @@ def without_a_server(monkeypatch):
     monkeypatch.setattr(lmcache_mp_connector.LMCacheMPConnector, "__init__", start)
 
 
+@pytest.fixture(autouse=True)
+def hub_cache(monkeypatch, tmp_path_factory):
+    """The tests are offline, so vLLM takes a hub's adapter from here."""
+    cache = tmp_path_factory.mktemp("hub")
+    monkeypatch.setattr(huggingface_hub.constants, "HF_HUB_CACHE", str(cache))
+    for name in ("x", "y", "adapter"):
+        download(cache, f"hub/{name}", "first")
+    return cache
+
+
 def connector(prefix_caching=True, processor_cache_gb=0, dtype="float32", **spec):
     media = SimpleNamespace(mm_processor_cache_gb=processor_cache_gb)
     config = SimpleNamespace(
-        model_config=SimpleNamespace(model="a/model", dtype=dtype, multimodal_config=media),
+        model_config=SimpleNamespace(
+            model="a/model", revision=None, dtype=dtype, multimodal_config=media
+        ),
+        speculative_config=None,
+        load_config=SimpleNamespace(download_dir=None),
         cache_config=SimpleNamespace(enable_prefix_caching=prefix_caching),
     )
     groups = [SimpleNamespace(kv_cache_spec=SimpleNamespace(**spec))]
@@ -133,6 +149,28 @@ def test_adapters_that_swap_under_a_request_have_no_key_twice(tmp_path, monkeypa
         assert len(keys) == (2 if is_busy and paths[1].exists() else 1)
         if not is_busy:
             engine.request_trackers.clear()
+
+
+def test_an_adapter_from_a_hub_has_the_keys_of_its_files(hub_cache):
+    lora, keys = LoRARequest("a", 1, "hub/adapter"), []
+    for weights in ("first", "second", "first"):
+        download(hub_cache, "hub/adapter", weights)
+        keys.append(key_of(connector(), lora_request=lora))
+    assert keys[0] == keys[2] != keys[1]
+
+
+def test_it_has_no_key_twice_once_another_commit_has_been_downloaded(hub_cache):
+    """A worker that has evicted it downloads it again, and tells nobody."""
+    engine, lora = connector(), LoRARequest("a", 1, "hub/adapter")
+    keys = {key_of(engine, lora_request=lora) for _ in range(2)}
+    for weights in ("second", "first"):
+        download(hub_cache, "hub/adapter", weights)
+    assert len(keys) == 1 and len(keys | {key_of(engine, lora_request=lora) for _ in "ab"}) == 3
+
+
+def test_nor_has_one_that_could_not_be_downloaded():
+    engine, lora = connector(), LoRARequest("a", 1, "hub/missing")
+    assert key_of(engine, lora_request=lora) != key_of(engine, lora_request=lora)
 
 
 def test_an_adapter_that_each_step_reads_from_a_hub_has_no_key_twice():

@@ -7,22 +7,22 @@ import re
 import subprocess
 import sys
 from contextlib import ExitStack
-from itertools import product
 from pathlib import Path
 
-import safetensors.torch
 import torch
+from hub import Hub
 from ports import reserved_port
 from test_lmcache import until
-from tiny_server import CHUNK_TOKENS, Server, make_model, tokens
+from tiny_server import CHUNK_TOKENS, Server, make_adapter, make_model, tokens
 
 GUIDE = (Path(__file__).parents[2] / "docs/guides/lmcache.md").read_text()
 
 
-def start_machine(stack, model, seeds, flags=()):
+def start_machine(stack, model, seeds, flags=(), of_connector=None, environment=None):
     port = reserved_port()
     adapter, connector = map(json.loads, re.findall(r"```json\n(.*?)```", GUIDE, re.DOTALL))
     adapter["adapter_params"] |= {"seeds": seeds, "timeout": 300}
+    connector |= of_connector or {}
     connector["kv_connector_extra_config"] |= {
         "lmcache.mp.host": "tcp://127.0.0.1",
         "lmcache.mp.port": port,
@@ -37,7 +37,8 @@ def start_machine(stack, model, seeds, flags=()):
     ]
     cache = stack.enter_context(subprocess.Popen(command))
     stack.callback(cache.kill)
-    return cache, stack.enter_context(Server(model, seeds, connector=connector, flags=flags))
+    engine = Server(model, seeds, connector=connector, flags=flags, environment=environment)
+    return cache, stack.enter_context(engine)
 
 
 def test_another_machine_goes_on_after_one_dies_with_three_racks(own_cluster, tmp_path):
@@ -60,20 +61,6 @@ def test_another_machine_goes_on_after_one_dies_with_three_racks(own_cluster, tm
         # The engine then has the start of a pack, and LMCache looks up only the rest of it.
         assert second.generate(prompt[:400], 1).cached == 3 * CHUNK_TOKENS
         assert second.generate(prompt, 40)[:2] == (expected, chunks * CHUNK_TOKENS)
-
-
-def make_adapter(folder):
-    folder.mkdir()
-    modules, shapes = ["q_proj", "k_proj", "v_proj"], {"A": (8, 256), "B": (256, 8)}
-    layers = [f"base_model.model.model.layers.{number}.self_attn" for number in range(4)]
-    weights = {
-        f"{layer}.{module}.lora_{side}.weight": torch.randn(shape) / 5
-        for layer, module, (side, shape) in product(layers, modules, shapes.items())
-    }
-    safetensors.torch.save_file(weights, folder / "adapter_model.safetensors")
-    config = {"peft_type": "LORA", "r": 8, "lora_alpha": 8, "target_modules": modules}
-    (folder / "adapter_config.json").write_text(json.dumps(config))
-    return folder
 
 
 def embeddings(count):
@@ -103,3 +90,49 @@ def test_adapters_and_embeddings_load_only_their_own_chunks(own_cluster, tmp_pat
         second.wait()
         for request, answer in zip(requests, answers):
             assert second.generate(count=20, **request)[:2] == (answer.tokens, 2 * CHUNK_TOKENS)
+
+
+def test_lmcaches_own_connector_is_served_nothing_and_the_log_says_why(
+    own_cluster, tmp_path, capfd
+):
+    """Its keys are the same for the base model and an adapter, and for any two embeddings."""
+    model, prompt = make_model(tmp_path / "model"), tokens(1, 2 * CHUNK_TOKENS + 40)
+    adapter, client, log = make_adapter(tmp_path / "tuned"), own_cluster.connect(), []
+    flags = ["--enable-prompt-embeds", "--enable-lora", f"--lora-modules=tuned={adapter}"]
+    own = {"kv_connector_module_path": "lmcache.integration.vllm.lmcache_mp_connector"}
+
+    def is_refused_or_stored():
+        log.extend(capfd.readouterr())
+        stored = sum(len(client.open(name)) for name in client.sessions())
+        return "shardkeep.vllm.lmcache" in "".join(log) or stored >= 4
+
+    with ExitStack() as stack:
+        (_, first), (_, second) = [
+            start_machine(stack, model, own_cluster.seeds, flags, own) for _ in range(2)
+        ]
+        first.wait()
+        first.generate(prompt, 20)
+        first.generate(None, 20, prompt_embeds=embeddings(len(prompt)))
+        until(is_refused_or_stored)
+        second.wait()
+        requests = [{"prompt": prompt, "model": "tuned"}]
+        requests += [{"prompt": None, "prompt_embeds": embeddings(len(prompt))}]
+        given = [second.generate(count=20, **request)[:2] for request in requests]
+        assert given == [second.generate(count=20, salt="new", **it)[:2] for it in requests]
+    assert client.sessions() == [] and "shardkeep.vllm.lmcache" in "".join(log)
+
+
+def test_a_model_on_a_hub_loads_only_the_chunks_of_its_commit(own_cluster, tmp_path):
+    prompt, client, cached = tokens(1, 2 * CHUNK_TOKENS + 40), own_cluster.connect(), []
+    with Hub() as hub:
+        for machine, seed in enumerate((0, 1, 0)):
+            hub.push("a/model", make_model(tmp_path / "model", seed=seed))
+            environment = hub.environment(tmp_path / f"home-{machine}")
+            with ExitStack() as stack:
+                _, it = start_machine(stack, "a/model", own_cluster.seeds, environment=environment)
+                it.wait()
+                answer = it.generate(prompt, 20)
+                until(lambda: sum(len(client.open(name)) for name in client.sessions()) >= 2)
+                assert answer.tokens == it.recompute(prompt, 20).tokens
+                cached.append(answer.cached)
+    assert cached == [0, 0, 2 * CHUNK_TOKENS]

@@ -10,8 +10,11 @@ import pytest
 import sglang
 import shardkeep
 import torch
+from hub import download
 from sglang.srt.disaggregation.role_switch import _release_prefix_cache_for_role_switch
-from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolTransfer
+from sglang.srt.mem_cache.hicache_storage import PoolHitPolicy, PoolName, PoolTransfer
+from sglang.srt.mem_cache.hybrid_cache.hybrid_cache_controller import HybridCacheController
+from sglang.srt.mem_cache.pool_host.mha_mxfp8 import MHATokenToKVPoolMXFP8Host
 from sglang.srt.model_executor.weight_checker import WeightChecker
 from sglang_parts import OURS, PAGE, after, attach, host_pool, memory_of, tokens_of
 from shardkeep.kvcache import _start
@@ -60,6 +63,28 @@ def test_pages_reach_their_places_in_another_pool_and_touch_no_others(start, lay
     assert pages_of(target, 0, 32) == expected
 
 
+def test_a_page_in_mxfp8_takes_its_scales_along(start):
+    def pool():
+        """Its own constructor needs a GPU."""
+        made = filled(host_pool())
+        made.__class__ = MHATokenToKVPoolMXFP8Host
+        made.k_sf_page_bytes = made.v_sf_page_bytes = 64
+        scales = torch.randint(256, (2, made.page_num, made.layer_num, 64), dtype=torch.uint8)
+        made.k_scale_host, made.v_scale_host = scales
+        return made
+
+    def pages(it):
+        halves = it.kv_buffer.view(torch.uint8).view(2, it.page_num, -1)
+        return torch.cat([*halves, it.k_scale_host.flatten(1), it.v_scale_host.flatten(1)], dim=1)
+
+    source, target = pool(), pool()
+    expected = pages(target)
+    expected[7:9] = pages(source)[2:4]
+    assert start({"kv": source}).batch_set_v1(KEYS[:2], tokens_of(2, 2), after([])) == [True] * 2
+    assert start({"kv": target}).batch_get_v1(KEYS[:2], tokens_of(7, 2), after([])) == [True] * 2
+    assert pages(target).equal(expected)
+
+
 def test_no_two_models_layouts_or_ranks_share_a_page(start):
     flags = {"model_path": "other", "quantization": "fp8", "context_length": 99}
     flags |= {"json_model_override_args": '{"rope_theta": 1}', "weight_version": "2"}
@@ -83,13 +108,53 @@ def test_no_two_models_layouts_or_ranks_share_a_page(start):
     assert replica.batch_exists(KEYS[:1], after([])) == 1
 
 
-@pytest.mark.parametrize(("other", "is_shared"), [("indexer", True), ("mamba", False)])
-def test_the_ranks_of_mla_share_pages_unless_a_pool_differs_by_rank(start, other, is_shared):
+@pytest.mark.parametrize(
+    ("other", "is_shared"), [("indexer", True), ("mamba", True), ("swa", False)]
+)
+def test_the_ranks_of_mla_share_pages_unless_each_must_save_all_its_pools(start, other, is_shared):
     pools = {"kv": host_pool(is_mla=True), other: host_pool()}
     first, second = (start(pools, is_mla_model=True, tp_size=2, tp_rank=at) for at in (0, 1))
     first.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
     assert second.batch_exists(KEYS[:1], after([])) == is_shared
     assert second.requires_rank_local_backup is not is_shared
+
+
+def test_each_rank_of_a_hybrid_model_gets_the_shared_pages_and_its_own_state(start):
+    def rank(number, pools):
+        return start(pools, is_mla_model=True, tp_size=3, tp_rank=number)
+
+    def pools():
+        return {"kv": filled(host_pool(is_mla=True)), "mamba": filled(host_pool())}
+
+    policy, sources = PoolHitPolicy.TRAILING_PAGES, [pools(), pools()]
+    state = PoolTransfer(
+        PoolName.MAMBA, host_indices=tokens_of(0, 1), keys=KEYS[1:2], hit_policy=policy
+    )
+    for number, source in enumerate(sources):
+        writer = rank(number, source)
+        controller = SimpleNamespace(
+            backup_skip=number > 0 and not writer.requires_rank_local_backup
+        )
+        assert controller.backup_skip == (number > 0)
+        assert HybridCacheController.should_backup(controller, state)
+        writer.batch_set_v2([state], after(KEYS[:1]))
+    rank(0, sources[0]).batch_set_v1(KEYS[:2], tokens_of(0, 2), after([]))
+
+    for number, source in enumerate(sources):
+        reader = rank(number, target := pools())
+        assert reader.batch_exists_v2(KEYS[:2], [state], after([])).kv_hit_pages == 2
+        reader.batch_get_v1(KEYS[:2], tokens_of(0, 2), after([]))
+        reader.batch_get_v2([state], after(KEYS[:1]))
+        assert pages_of(target["kv"], 0, 2) == pages_of(sources[0]["kv"], 0, 2)
+        assert pages_of(target["mamba"], 0, 1) == pages_of(source["mamba"], 0, 1)
+    assert rank(2, pools()).batch_exists_v2(KEYS[:2], [state], after([])).kv_hit_pages == 0
+
+
+def test_after_an_update_each_rank_of_mla_saves_its_own_pages(start, monkeypatch):
+    backend = start({"kv": host_pool(is_mla=True)}, is_mla_model=True, tp_size=2, tp_rank=1)
+    assert not backend.requires_rank_local_backup
+    monkeypatch.setattr(_updates.WEIGHTS, "are_updated", True)
+    assert backend.requires_rank_local_backup
 
 
 def test_a_prefix_is_a_hit_only_where_every_pool_has_its_part(start):
@@ -139,6 +204,24 @@ def test_a_variable_keeps_servers_apart_unless_it_is_harmless(start, monkeypatch
         monkeypatch.setenv(name, "1")
         assert start().batch_exists(KEYS[:1], after([])) == hits
         monkeypatch.delenv(name)
+
+
+@pytest.mark.parametrize(
+    "flags",
+    [
+        {"model_path": "a/it", "revision": "next"},
+        {"speculative_draft_model_path": "a/it", "speculative_draft_model_revision": "next"},
+    ],
+    ids=["model", "draft"],
+)
+def test_weights_from_a_hub_share_pages_only_with_their_commit(start, tmp_path, flags):
+    hits = []
+    for machine, weights in enumerate(("old", "new", "old")):
+        download(cache := tmp_path / f"{machine}", "a/it", weights, branch="next")
+        backend = start(with_flags=flags | {"download_dir": str(cache)})
+        hits.append(backend.batch_exists(KEYS[:1], after([])))
+        backend.batch_set_v1(KEYS[:1], tokens_of(0, 1), after([]))
+    assert hits == [0, 0, 1]
 
 
 def test_servers_whose_weights_were_written_after_their_start_share_nothing(start, tmp_path):
@@ -281,3 +364,14 @@ def test_another_release_is_refused(start, monkeypatch):
     monkeypatch.setattr(sglang, "__version__", "1.1.0")
     with pytest.raises(shardkeep.Invalid, match=r"SGLang 1\.0, not 1\.1\.0"):
         start()
+
+
+def test_a_prefill_server_finds_what_a_decode_server_has_offloaded(start):
+    """A decode server gets all of the guide's settings, and saves pages without those before them."""
+    prefill = {"disaggregation_mode": "prefill", "enable_hierarchical_cache": True}
+    decode = {"disaggregation_mode": "decode", "disable_radix_cache": True}
+    writer = start(settings={"hicache_storage_pass_prefix_keys": True}, with_flags=decode)
+    assert all(start(with_flags=prefill).batch_set_v1(KEYS[:4], tokens_of(0, 4), after([])))
+    for page in range(4, 24):
+        assert all(writer.batch_set_v1([KEYS[page]], tokens_of(page, 1), after(None)))
+    assert start(with_flags=prefill).batch_exists(KEYS[:24], after([])) == 24

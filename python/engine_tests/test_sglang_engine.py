@@ -12,15 +12,16 @@ from pathlib import Path
 
 import faults
 import pytest
+from hub import Hub
 from ports import reserved_port
-from tiny_server import make_model, tokens
+from tiny_server import make_adapter, make_model, tokens
 
 PAGE = 16
 GUIDE = (Path(__file__).parents[2] / "docs/guides/sglang.md").read_text()
 
 
 class Engine:
-    def __init__(self, model, log, **settings):
+    def __init__(self, model, log, more_flags=None, **settings):
         documented = json.loads(re.search(r"```json\n(.*?)```", GUIDE, re.DOTALL)[1])
         flags = {
             "model_path": str(model),
@@ -43,6 +44,7 @@ class Engine:
             "hicache_storage_prefetch_policy": "wait_complete",
             "hicache_storage_backend_extra_config": json.dumps(documented | settings),
         }
+        flags |= more_flags or {}
         command = [sys.executable, Path(__file__).with_name("sglang_on_cpu.py"), json.dumps(flags)]
         pipes, self._log = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}, log
         with log.open("w") as errors:
@@ -57,19 +59,19 @@ class Engine:
             raise RuntimeError(f"SGLang has ended:\n{self._log.read_text()}")
         return json.loads(answer)
 
-    def generate(self, prompt, count=40, salt=None):
+    def generate(self, prompt, count=40, salt=None, **options):
         """The tokens, their log probabilities, and how many of the prompt were not computed."""
         sampling = {"temperature": 0, "max_new_tokens": count, "ignore_eos": True}
-        options = {"sampling_params": sampling, "return_logprob": True, "cache_salt": salt}
+        options |= {"sampling_params": sampling, "return_logprob": True, "cache_salt": salt}
         answer = self.call("generate", input_ids=prompt, **options)
         chances = [entry[0] for entry in answer["meta_info"]["output_token_logprobs"]]
         return answer["output_ids"], chances, answer["meta_info"]["cached_tokens"]
 
-    def cached(self, prompt):
+    def cached(self, prompt, **options):
         """Checks the answer against one whose salt keeps it apart from every cache."""
-        output, chances, cached = self.generate(prompt)
+        output, chances, cached = self.generate(prompt, **options)
         expected = output, pytest.approx(chances, abs=0.01), 0
-        assert self.generate(prompt, salt=os.urandom(8).hex()) == expected
+        assert self.generate(prompt, salt=os.urandom(8).hex(), **options) == expected
         return cached
 
     def settle(self):
@@ -168,3 +170,45 @@ def test_an_engine_whose_weights_were_updated_shares_no_page_with_the_others(
     until_stored(client, 80)
     assert [updated.cached(theirs), other.cached(ours)] == [0, 0]
     assert updated.cached(ours) == 40 * PAGE
+
+
+@pytest.mark.parametrize("kind", ["model", "adapter"])
+def test_weights_on_a_hub_load_only_the_pages_of_their_commit(start, tmp_path, monkeypatch, kind):
+    """Each engine downloads them as it starts, as one in a new container does."""
+    model, make, flags, options, cached = "a/model", make_model, {}, {}, []
+    if kind == "adapter":
+        model, make, options = make_model(tmp_path / "base"), make_adapter, {"lora_path": "tuned"}
+        flags = {"lora_paths": ["tuned=a/adapter"], "lora_backend": "torch_native"}
+    with Hub() as hub:
+        for machine, seed in enumerate((0, 1, 0)):
+            hub.push(f"a/{kind}", make(tmp_path / kind, seed=seed))
+            for variable in hub.environment(tmp_path / f"home-{machine}").items():
+                monkeypatch.setenv(*variable)
+            engine = start(model, more_flags=flags)
+            cached.append(engine.cached(tokens(1, 40 * PAGE + 1), **options))
+            engine.settle()
+            engine.kill()
+    assert cached == [0, 0, 40 * PAGE]
+
+
+def test_in_a_training_run_ten_versions_are_each_shared_and_never_mixed(start, tmp_path):
+    models = [make_model(tmp_path / f"model-{seed}", seed=seed) for seed in range(11)]
+    a, b = (start(models[0], training_run="a run") for _ in "ab")
+
+    def cached(engine, title):
+        pages = engine.cached(tokens(title, 20 * PAGE + 1), count=4) // PAGE
+        engine.settle()
+        return pages
+
+    def update(engine, step, version):
+        assert engine.call("update", model_path=str(models[step]), weight_version=version)[0]
+
+    assert [cached(a, "same"), cached(b, "same")] == [0, 20]
+    for step in range(1, 11):
+        first, second = (a, b) if step % 2 else (b, a)
+        update(first, step, str(step))
+        assert [cached(first, "same"), cached(first, step), cached(second, step)] == [0, 0, 0]
+        update(second, step, str(step))
+        assert [cached(second, "same"), cached(second, step)] == [20, 20]
+    update(a, 1, None)  # SGLang goes on calling these weights "10".
+    assert [cached(a, "same"), cached(a, "new"), cached(b, "new")] == [0, 0, 0]

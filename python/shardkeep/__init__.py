@@ -8,6 +8,7 @@ from . import aio
 from ._blocking import Blocks, Client, Session, connect
 from ._contents import Contents
 from ._errors import (
+    Conflict,
     Denied,
     Error,
     Exists,
@@ -22,16 +23,30 @@ from ._errors import (
     Unavailable,
     UnprotectedWindow,
 )
-from ._handles import BlockInfo, LostSessions, Recovered, SessionOptions, Usage, UsagePart
+from ._handles import (
+    BlockInfo,
+    Changes,
+    Claim,
+    LostSessions,
+    Recovered,
+    SessionOptions,
+    Usage,
+    UsagePart,
+)
 from ._local_cluster import LocalCluster
 from ._native import MAX_BLOCK_BYTES, USUAL_BLOCK_BYTES
+from ._slow_calls import SlowCall
+from ._snapshot import Snapshot
 
 __all__ = [
     "MAX_BLOCK_BYTES",
     "USUAL_BLOCK_BYTES",
     "BlockInfo",
     "Blocks",
+    "Changes",
+    "Claim",
     "Client",
+    "Conflict",
     "Contents",
     "Denied",
     "Error",
@@ -49,6 +64,8 @@ __all__ = [
     "Recovered",
     "Session",
     "SessionOptions",
+    "SlowCall",
+    "Snapshot",
     "Unavailable",
     "UnprotectedWindow",
     "Usage",

@@ -6,7 +6,7 @@ import mmap
 import numbers
 import operator
 import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta
 from typing import Any, TypeAlias, TypeVar
@@ -37,14 +37,39 @@ def text(value: str, what: str) -> str:
     return value
 
 
-def stored_name(value: str) -> bytes:
+def stored_name(value: str, what: str = "name") -> bytes:
     """Another client may have stored one that is not UTF-8. It is listed with surrogates."""
     if not isinstance(value, str):
-        raise _wrong_type("name", "a str", value)
+        raise _wrong_type(what, "a str", value)
     try:
         return value.encode(errors="surrogateescape")
     except UnicodeEncodeError as error:
-        raise Invalid("name is not valid Unicode") from error
+        raise Invalid(f"{what} is not valid Unicode") from error
+
+
+def owner(value: str | None) -> bytes:
+    """An empty label is more likely a variable that was not set than a wish to have none."""
+    if value == "":
+        raise Invalid("owner is empty: give a label, or None")
+    return b"" if value is None else stored_name(value, "owner")
+
+
+def owners(values: str | Iterable[str]) -> list[bytes]:
+    if isinstance(values, str):
+        values = [values]
+    if isinstance(values, bytes | bytearray) or not isinstance(values, Iterable):
+        raise _wrong_type("owners", "a str or a list of them", values)
+    return [stored_name(value, "an owner") for value in values]
+
+
+def generation(value: int | None) -> int | None:
+    if value is None:
+        return None
+    if isinstance(value, bool) or not hasattr(value, "__index__"):
+        raise _wrong_type("if_generation", "an int", value)
+    if not 0 < (number := operator.index(value)) < 2**63:
+        raise Invalid(f"if_generation must be from 1 to 2**63 - 1, not {number}")
+    return number
 
 
 def block_name(value: str | None) -> str:
@@ -58,12 +83,12 @@ def several(values: Iterable[T], what: str) -> Iterable[T]:
     return values
 
 
-def several_buffers(values: Iterable[Buffer]) -> Iterable[Buffer]:
+def several_buffers(values: Iterable[Buffer], what: str = "buffers") -> Iterable[Buffer]:
     """The rows of a matrix are buffers, and so by accident are the numbers of a vector."""
     kind = getattr(getattr(values, "dtype", None), "kind", "number")
     if getattr(values, "ndim", 0) == 1 and kind not in ("O", "S", "V"):
-        raise _wrong_type("buffers", "a list, or have a row for each block", values)
-    return several(values, "buffers")
+        raise _wrong_type(what, "a list, or have a row for each block", values)
+    return several(values, what)
 
 
 def block_names(values: Iterable[str | None]) -> list[str]:
@@ -112,6 +137,18 @@ def write_options(
 ) -> tuple[bool | None, str, int | None, Pipeline]:
     is_critical = None if critical is None else flag(critical, "critical")
     return is_critical, block_name(name), timeout(limit), pipeline
+
+
+def create_options(
+    window: tuple[int, int],
+    lifetime: Seconds | None,
+    flags: tuple[bool, bool, bool],
+    label: str | None,
+    limit: Seconds | None,
+) -> tuple[int, int, int, bool, bool, bool, bytes, int | None]:
+    first, last = map(count, window, ("critical_first", "critical_last"))
+    evictable, draft, forkable = map(flag, flags, ("evictable", "draft", "forkable"))
+    return first, last, ttl(lifetime), evictable, draft, forkable, owner(label), timeout(limit)
 
 
 def seeds(value: str | Sequence[str] | None) -> str:
@@ -179,8 +216,23 @@ def indexes(values: Iterable[int]) -> list[int]:
     return [count(index, "an index") for index in given]
 
 
-def views(values: Iterable[Buffer], view_of: Callable[[Buffer], memoryview]) -> list[Buffer]:
-    given = list(several_buffers(values))
+def views(
+    values: Iterable[Buffer], view_of: Callable[[Buffer], memoryview], what: str = "buffers"
+) -> list[Buffer]:
+    given = list(several_buffers(values, what))
     if are_plain_buffers(given, view_of is writable):
         return given
     return [view_of(buffer) for buffer in given]
+
+
+def writes(values: Mapping[int, Buffer] | None) -> tuple[list[int], list[Buffer]]:
+    if not isinstance(values, Mapping | None):
+        raise _wrong_type("writes", "a dict from index to data", values)
+    return (indexes(values.keys()), views(values.values(), readable)) if values else ([], [])
+
+
+def appends(values: Iterable[Buffer] | None) -> list[Buffer]:
+    """A set has no order, and of a dict only the keys would be stored."""
+    if isinstance(values, Mapping | set | frozenset) or not isinstance(values, Iterable | None):
+        raise _wrong_type("appends", "a list", values)
+    return [] if values is None else views(values, readable, "appends")

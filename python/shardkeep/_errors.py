@@ -79,6 +79,16 @@ class Denied(Error):
     """The cluster does not allow this client to do that."""
 
 
+class Conflict(Error):
+    """A resume with `if_generation` has found another generation, and has fenced nobody.
+
+    `owner` and `generation` are what it has found.
+    """
+
+    owner: str | None = None
+    generation = 0
+
+
 class UnprotectedWindow(RuntimeWarning):
     """A truncation has taken effect, and repair has yet to add the parity of the critical window.
 
@@ -110,4 +120,5 @@ BY_CODE: dict[str, type[Error]] = {
     "full": Full,
     "invalid": Invalid,
     "denied": Denied,
+    "conflict": Conflict,
 }

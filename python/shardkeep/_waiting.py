@@ -10,6 +10,7 @@ from __future__ import annotations
 import asyncio
 import itertools
 import select
+import threading
 from collections.abc import Callable
 from typing import Protocol, TypeAlias, TypeVar
 
@@ -21,6 +22,8 @@ OnBlock: TypeAlias = Callable[[int, int, int], object]
 
 # A signal that went to another thread does not end the poll, but its handler waits for this one.
 _CHECK_SIGNALS_MS = 100
+# Other threads run no handlers, and a thousand of them may be following sessions.
+_CHECK_OTHER_THREADS_MS = 5000
 
 
 class Wait(Protocol):
@@ -61,10 +64,11 @@ def _run(start: Callable[[], Call[T]], kept: bool, on_block: OnBlock | None) -> 
 
 def _wait_until_readable(descriptor: int) -> None:
     """Python's own `select` fails from descriptor 1024 on. eventlet's does not, and hides `poll`."""
+    is_main = threading.get_ident() == threading.main_thread().ident
     if hasattr(select, "poll"):
         poll = select.poll()
         poll.register(descriptor, select.POLLIN)
-        poll.poll(_CHECK_SIGNALS_MS)
+        poll.poll(_CHECK_SIGNALS_MS if is_main else _CHECK_OTHER_THREADS_MS)
     else:
         select.select([descriptor], [], [], _CHECK_SIGNALS_MS / 1000)
 

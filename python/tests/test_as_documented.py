@@ -35,7 +35,18 @@ def test_every_step_of_the_tutorial_prints_what_it_says(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "guide", ["python.md", "langgraph.md", "kvcache.md", "moving.md", "managing.md"]
+    "guide",
+    [
+        "python.md",
+        "langgraph.md",
+        "kvcache.md",
+        "checkpoints.md",
+        "failover.md",
+        "following.md",
+        "forks.md",
+        "moving.md",
+        "managing.md",
+    ],
 )
 def test_the_examples_of_a_guide_run(guide, script, own_cluster, monkeypatch):
     page = (ROOT / "docs/guides" / guide).read_text()
@@ -52,6 +63,20 @@ def test_the_langgraph_example_repeats_no_step():
     assert re.findall(r"(\w+) worker: did step (\d+)", output) == [
         (worker, str(step)) for step, worker in enumerate(workers, 1)
     ]
+
+
+def test_the_example_of_checkpoints_finds_none_torn():
+    command = [sys.executable, ROOT / "examples/memory_checkpoints.py"]
+    output = subprocess.check_output(command, text=True, timeout=600)
+    steps = [int(step) for step in re.findall(r"exactly that of step (\d+)", output)]
+    assert len(steps) == 8 and steps[-1] >= 24
+
+
+def test_the_example_of_a_scheduler_moves_each_session_once():
+    command = [sys.executable, ROOT / "examples/scheduler.py"]
+    output = subprocess.check_output(command, text=True, timeout=600)
+    first, second, frozen = map(int, re.findall(r"has (\d+) sessions", output))
+    assert (first + second, frozen) == (15, 0)
 
 
 def test_the_program_comes_with_the_package(cluster):

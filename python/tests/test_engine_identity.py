@@ -109,12 +109,6 @@ def test_an_adapter_stays_shared_while_its_trainer_adds_checkpoints(tmp_path):
     assert before and files.identify() == before
 
 
-@pytest.mark.parametrize("has_revision", [False, True])
-def test_an_adapter_from_a_hub_is_shared_only_under_a_revision(has_revision):
-    ours, theirs = (LoadedFiles("hub/adapter", has_revision=has_revision) for _ in range(2))
-    assert ours.identify() and (ours.identify() == theirs.identify()) == has_revision
-
-
 @dataclass
 class Config:
     port: int = 1

@@ -1,4 +1,4 @@
-"""Threads that releases 0.2.0 and 0.3.0 stored open whole, and go on as they did with those.
+"""Threads that earlier releases stored open whole, and go on as they did with those.
 
 Each langgraph_of_*.json.gz has their blocks, and what the release then read and returned. To make
 one, run this file with that release's package on PYTHONPATH, and "0_3" or the like as its argument.
@@ -22,6 +22,7 @@ from langgraph.types import Command, StateSnapshot, interrupt
 from shardkeep.langgraph import ShardkeepSaver
 
 THREAD = {"configurable": {"thread_id": "t"}}
+RELEASES = "0_2", "0_3", "39d4699b"
 
 
 def file_of(release):
@@ -146,14 +147,29 @@ def read_and_go_on(saver):
     return plain(seen)
 
 
-@pytest.mark.parametrize("ending", ENDINGS)
-@pytest.mark.parametrize("release", ["0_2", "0_3"])
-def test_a_thread_of_a_release_opens_whole_and_goes_on(client, name, release, ending):
+def put_back(client, name, release, ending):
+    """Gives what the release has seen."""
     recorded = json.loads(gzip.decompress(file_of(release).read_bytes()))[ending]
     with client.create(name + "t") as session:
         for block_name, is_critical, data in recorded["blocks"]:
             session.append(base64.b64decode(data), critical=is_critical, name=block_name)
-    assert read_and_go_on(ShardkeepSaver(client, prefix=name)) == recorded["seen"]
+    return recorded["seen"]
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+@pytest.mark.parametrize("release", RELEASES)
+def test_a_thread_of_a_release_opens_whole_and_goes_on(client, name, release, ending):
+    seen = put_back(client, name, release, ending)
+    assert read_and_go_on(ShardkeepSaver(client, prefix=name)) == seen
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_deleting_its_older_runs_leaves_its_latest_state(client, name, release):
+    put_back(client, name, release, "finished")
+    graph = agent(ShardkeepSaver(client, prefix=name))
+    before = graph.get_state(THREAD).values
+    graph.checkpointer.delete_for_runs(["first", "second", "third", "fourth"])
+    assert agent(ShardkeepSaver(client, prefix=name)).get_state(THREAD).values == before
 
 
 def record(release):

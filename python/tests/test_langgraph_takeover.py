@@ -2,7 +2,6 @@
 
 import asyncio
 import copy
-import inspect
 import json
 import operator
 import pickle
@@ -393,23 +392,16 @@ def test_a_lone_run_is_not_fenced_by_its_own_calls_of_a_subgraph(worker, thread_
 
 @pytest.mark.parametrize("durability", DURABILITIES)
 @pytest.mark.parametrize("thread_id", ["t", 7])
-@pytest.mark.filterwarnings("ignore:ShardkeepSaver cannot see")
-def test_the_rule_needs_no_look_at_the_stack(worker, monkeypatch, thread_id, durability):
+def test_runs_that_share_a_saver_and_a_control_are_told_apart(worker, thread_id, durability):
     config, saver, control = {"configurable": {"thread_id": thread_id}}, worker(), RunControl()
-    other, currentframe = graph(saver, "B", subgraph=subgraph(True)), inspect.currentframe
-
-    def hidden_from_the_saver():
-        frame = currentframe().f_back
-        return None if frame.f_globals["__name__"].startswith("shardkeep") else frame
+    other = graph(saver, "B", subgraph=subgraph(True))
 
     def overtake():
         while True:
             with suppress(shardkeep.Fenced):
                 return other.invoke({"log": []}, config, control=control)
 
-    monkeypatch.setattr(inspect, "currentframe", hidden_from_the_saver)
-    with pytest.warns(RuntimeWarning, match="cannot see the run"):
-        other.invoke({"log": []}, config)
+    other.invoke({"log": []}, config)
     stalled = graph(saver, "A", at_step(3, overtake), subgraph=subgraph(True))
     with pytest.raises(shardkeep.Fenced):
         stalled.invoke({"log": []}, config, durability=durability, control=control)

@@ -20,6 +20,7 @@ import faults
 import pytest
 import shardkeep
 import vllm
+from huggingface_hub import ResolvedRevision
 from vllm.v1.kv_offload import base, config
 from vllm.v1.kv_offload.base import LookupResult
 from vllm.v1.kv_offload.factory import OffloadingSpecFactory
@@ -44,9 +45,11 @@ def content(key):
     return random.Random(key).randbytes(ROW_BYTES)
 
 
-def engine_config(model, prefix_caching=True, workers=1, machines=1, by="mp", **flags):
+def engine_config(model, prefix_caching=True, workers=1, machines=1, by="mp", draft=None, **flags):
     return SimpleNamespace(
-        model_config=SimpleNamespace(**model | flags),
+        model_config=SimpleNamespace(**model | {"model": model["name"], "revision": None} | flags),
+        speculative_config=draft and SimpleNamespace(draft_model_config=SimpleNamespace(**draft)),
+        load_config=SimpleNamespace(download_dir=None),
         cache_config=SimpleNamespace(enable_prefix_caching=prefix_caching),
         parallel_config=SimpleNamespace(
             world_size=workers, nnodes_within_dp=machines, distributed_executor_backend=by
@@ -176,6 +179,24 @@ def test_a_conversation_moves_between_servers_and_diverges(scheduler, cluster):
 
 def test_another_revision_of_the_model_misses(scheduler):
     assert [scheduler(revision=revision).turn("abc") for revision in "121"] == [0, 0, 3]
+
+
+@pytest.mark.parametrize("is_a_draft", [False, True])
+def test_so_does_another_commit_of_its_branch_on_a_hub(scheduler, is_a_draft):
+    def engine(commit):
+        of_it = {"revision": ResolvedRevision(40 * commit)}
+        return {"draft": of_it | {"model": "a/draft"}} if is_a_draft else of_it
+
+    assert [scheduler(engine=engine(commit)).turn("abc") for commit in "aba"] == [0, 0, 3]
+
+
+def test_so_do_other_files_from_modelscope(scheduler, monkeypatch):
+    monkeypatch.setenv("VLLM_USE_MODELSCOPE", "true")
+    monkeypatch.setitem(sys.modules, "modelscope.hub.snapshot_download", library := Mock())
+    folders = [Path(module.__file__).parent for module in (json, re, json)]
+    library.snapshot_download.side_effect = [*folders, LookupError, LookupError]
+    assert [scheduler().turn("abc") for _ in range(5)] == [0, 0, 3, 0, 0]
+    assert library.snapshot_download.call_args.kwargs["local_files_only"]
 
 
 def test_a_server_with_another_longest_context_misses(scheduler):
@@ -316,3 +337,20 @@ def test_an_engine_that_would_load_another_prompts_cache_does_not_start(schedule
 def test_the_engines_that_differ_from_those_in_one_setting_are_served(scheduler):
     engines = [{}, {"workers": 2}, {"by": "ray"}]
     assert [scheduler(engine=engine).turn("abc") for engine in engines] == [0, 3, 3]
+
+
+@pytest.mark.parametrize("last_stage_bytes", [ROW_BYTES // 2, 2 * ROW_BYTES])
+def test_an_engine_whose_workers_have_other_rows_does_not_start(
+    scheduler, monkeypatch, last_stage_bytes
+):
+    def rows_of(worker_bytes, _):
+        facts = {"replicated_layout": False, "canonical_layout": False}
+        cache = config.OffloadingCacheConfig(16, 1)
+        return SimpleNamespace(worker_kv_bytes_per_block=worker_bytes, cache=cache, **facts)
+
+    workers = [Mock(vllm_config=size) for size in (ROW_BYTES, last_stage_bytes)]
+    executor = SimpleNamespace(collective_rpc=lambda call: list(map(call, workers)))
+    self = SimpleNamespace(model_executor=executor)  # noqa: F841
+    monkeypatch.setattr("shardkeep.vllm._tier.build_offloading_config", rows_of)
+    with pytest.raises(shardkeep.Invalid, match=r"worker 1 .* --pipeline-parallel-size"):
+        scheduler(engine={"workers": 2})

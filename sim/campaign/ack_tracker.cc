@@ -8,7 +8,7 @@ namespace shardkeep::sim {
 
 AckTracker::AckTracker(Cluster& cluster) {
   cluster.network().tap([this](const Packet& packet) { observe(packet); });
-  cluster.tap_manifests([this](const wire::Manifest& manifest) {
+  cluster.tap_sessions([this](const wire::Manifest& manifest) {
     const auto note = [this](const wire::Extent& extent) {
       k_[ExtentId{extent.id()}] = static_cast<int>(extent.code().k());
     };
@@ -30,9 +30,23 @@ int AckTracker::margin_of(ByteView block) const {
   return margin;
 }
 
+std::optional<uint64_t> AckTracker::checksum_of(ExtentId extent, RecordId record) const {
+  const auto found = checksums_.find({extent, record});
+  return found == checksums_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::vector<std::pair<ExtentId, RecordId>> AckTracker::records_with(uint64_t checksum) const {
+  std::vector<std::pair<ExtentId, RecordId>> records;
+  if (const auto found = by_checksum_.find(checksum); found != by_checksum_.end()) {
+    for (const auto& [record, spread] : found->second) records.push_back(record);
+  }
+  return records;
+}
+
 void AckTracker::observe(const Packet& packet) {
   for_each_answered_put(packet, [&](const wire::SlotRef& slot, const wire::RecordHeader& header,
                                     const wire::Reply& reply) {
+    checksums_[{ExtentId{slot.extent()}, id_of(header)}] = header.block().checksum();
     if (reply.status() != wire::Reply::OK || reply.partial()) return;
     Spread& spread =
         by_checksum_[header.block().checksum()][{ExtentId{slot.extent()}, id_of(header)}];

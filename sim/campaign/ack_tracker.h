@@ -16,6 +16,10 @@ class AckTracker {
   // How many racks the best-placed record with these bytes could do without. Negative if it has
   // fewer than k fragments in distinct racks.
   int margin_of(ByteView block) const;
+  // Of the block that some node was sent under that name.
+  std::optional<uint64_t> checksum_of(ExtentId extent, RecordId record) const;
+  // Those of which some node has acknowledged a fragment.
+  std::vector<std::pair<ExtentId, RecordId>> records_with(uint64_t checksum) const;
 
  private:
   struct Spread {
@@ -27,6 +31,7 @@ class AckTracker {
   void observe(const Packet& packet);
 
   std::map<ExtentId, int> k_;
+  std::map<std::pair<ExtentId, RecordId>, uint64_t> checksums_;
   std::map<uint64_t, Records> by_checksum_;
 };
 

@@ -1,6 +1,7 @@
 // The bytes of a write are a function of its session and its number, so they need not be kept.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "base/bytes.h"
@@ -17,5 +18,24 @@ inline std::vector<std::byte> contents_of(uint64_t session, CallNumber write, si
   }
   return bytes;
 }
+
+// Those of the blocks of one name. A block that a fork has inherited keeps its writer's key.
+class Contents {
+ public:
+  explicit Contents(uint64_t seed) : seed_(seed) {}
+
+  uint64_t seed() const { return seed_; }
+  uint64_t key_of(CallNumber write) const {
+    return inherited_.contains(write) ? inherited_.at(write) : seed_ ^ write;
+  }
+  std::vector<std::byte> of(CallNumber write, size_t size) const {
+    return contents_of(key_of(write), 0, size);
+  }
+  void inherit(CallNumber number, uint64_t key) { inherited_[number] = key; }
+
+ private:
+  uint64_t seed_;
+  std::map<CallNumber, uint64_t> inherited_;
+};
 
 }  // namespace shardkeep::sim

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/paxos/snapshots.h"
 #include "core/store/storage.h"
 #include "sim/campaign/limits.h"
 #include "sim/campaign/redundancy.h"
@@ -11,14 +12,11 @@
 namespace shardkeep::sim {
 namespace {
 
-constexpr Duration kCallTimeout = 20s;
 constexpr int kTries = 3;
 constexpr Duration kTimeToEndCalls = 10min;  // A stream has a deadline for each block.
-constexpr Duration kTimeToRepair = 30min;
 constexpr Duration kTimeToReport = 1min;
 constexpr Duration kTimeToScrub = 2min;
 constexpr Duration kTimeToRoll = 1min;
-constexpr Duration kTimeToFree = 30min;
 // Far beyond any sound run. It ends those that spin without letting time pass.
 constexpr uint64_t kMaxEvents = 20'000'000;
 
@@ -61,6 +59,7 @@ void ConvergenceCheck::forgive() {
     const Result<TrackedHandlePtr> observer = get_handle(session, false);
     if (observer) note_lost_headers(cluster_, (*observer)->handle.lock()->log(), ctx_.ledger);
     if (observer) await(kTimeToRepair, [&] { return shortfall(session, *observer); });
+    check_snapshots(session);
     if (observer.is_loss() || is_short_of_memory()) return;
     ctx_.ledger.note_repaired(session.oracle.name());
   }
@@ -68,6 +67,7 @@ void ConvergenceCheck::forgive() {
 }
 
 void ConvergenceCheck::check_session(Session& session) {
+  check_snapshots(session);
   // A read-only handle changes nothing, so that repair must manage without any client's help.
   Result<TrackedHandlePtr> observer = get_handle(session, false);
   if (observer.is(ErrorCode::kLostForNow)) {
@@ -83,7 +83,7 @@ void ConvergenceCheck::check_session(Session& session) {
     if (tracked->owns && !tracked->handle.expired()) try_owner(session, tracked);
   }
   // A session lives on with its lost blocks, and meets the next round's faults.
-  if (has_lost_blocks(session, *observer)) cluster_.world().counters().add("audit.lives_on");
+  if (has_lost_blocks(session.oracle, *observer)) cluster_.world().counters().add("audit.lives_on");
 }
 
 bool ConvergenceCheck::refresh(Session& session, const TrackedHandlePtr& observer) {
@@ -95,8 +95,20 @@ bool ConvergenceCheck::refresh(Session& session, const TrackedHandlePtr& observe
 
 std::string ConvergenceCheck::shortfall(Session& session, const TrackedHandlePtr& observer) {
   if (!refresh(session, observer) || is_short_of_memory()) return "";
-  const std::optional<wire::Manifest> manifest = cluster_.manifest(session.oracle.name());
-  return manifest ? find_shortfall(cluster_, *manifest, observer->handle.lock()->log()) : "";
+  const std::optional<wire::Manifest> manifest = cluster_.session(session.oracle.name());
+  if (!manifest) return "";
+  const Log& log = observer->handle.lock()->log();
+  std::set<uint64_t> of_snapshots;  // Also of those that are dropped, and stay for their forks.
+  for (const KnownSnapshot& known : session.oracle.snapshots()) {
+    if (goes_beyond_tolerance() && known.value && find_snapshot(*manifest, known.value->id))
+      known.reader->add_needed_blocks(of_snapshots);
+  }
+  const std::string own =
+      find_shortfall(cluster_, *manifest, log,
+                     extents_that_have_lost(cluster_, *manifest, ctx_.acks, of_snapshots));
+  return own.empty() && config_.forkable_share > 0
+             ? find_shared_shortfall(cluster_, log, goes_beyond_tolerance())
+             : own;
 }
 
 std::string ConvergenceCheck::garbage(Session& session, const TrackedHandlePtr& observer) {
@@ -124,12 +136,13 @@ void ConvergenceCheck::try_owner(Session& session, const TrackedHandlePtr& owner
   }
   if (appended && config_.longest_names) cluster_.world().counters().add("limits.name_bytes");
   if (appended || appended.is(ErrorCode::kFenced) || appended.is_loss()) return;
-  if (appended.is(ErrorCode::kFull) && is_short_of_memory()) return;
-  const size_t manifest_limit = ctx_.cluster.shape().limits.manifest_bytes;
-  if (appended.is(ErrorCode::kFull) &&
-      owner->handle.lock()->log().manifest_bytes() >= manifest_limit)
-    return;
+  if (appended.is(ErrorCode::kFull) && is_full(*owner->handle.lock())) return;
   ctx_.verdict.violation("an append fails on a healed cluster: " + appended.error().message);
+}
+
+bool ConvergenceCheck::is_full(const Handle& handle) {
+  return is_short_of_memory() ||
+         handle.log().manifest_bytes() >= cluster_.shape().limits.manifest_bytes;
 }
 
 // A roll that has failed is tried again with the next write.
@@ -140,13 +153,13 @@ std::string ConvergenceCheck::overfull_extent(Session& session, const TrackedHan
   return fmt::format("an extent stays open beyond {}", limit);
 }
 
-bool ConvergenceCheck::has_lost_blocks(Session& session, const TrackedHandlePtr& handle) {
+bool ConvergenceCheck::has_lost_blocks(Oracle& oracle, const TrackedHandlePtr& handle) {
   const Status read = retry("a stream", [&](Oracle::Then then) {
-    session.oracle.stream(handle, Blocks::kAll, false, kCallTimeout, std::move(then));
+    oracle.stream(handle, Blocks::kAll, false, kCallTimeout, std::move(then));
   });
   if (!read.is_loss()) return false;
   (void)retry("a stream", [&](Oracle::Then then) {
-    session.oracle.find_lost_blocks(handle, kCallTimeout, std::move(then));
+    oracle.find_lost_blocks(handle, kCallTimeout, std::move(then));
   });
   return true;
 }
@@ -157,7 +170,7 @@ Result<TrackedHandlePtr> ConvergenceCheck::await_report(Session& session, bool a
                                                         Error loss) {
   const std::string& name = session.oracle.name();
   if (holds_within(kTimeToReport,
-                   [&] { return !cluster_.manifest(name) || is_reported(cluster_, name); })) {
+                   [&] { return !cluster_.session(name) || is_reported(cluster_, name); })) {
     return loss;
   }
   Result<TrackedHandlePtr> handle = get_handle(session, as_owner);
@@ -170,10 +183,12 @@ void ConvergenceCheck::salvage(Session& session) {
   cluster_.world().counters().add("audit.salvages");
   Client& client = cluster_.client("auditor");
   Handle* handle = nullptr;
+  wire::Manifest at_first;
   const Status opened = retry("a salvage", [&](const Oracle::Then& then) {
     client.open(session.oracle.name(), {.salvage = true}, kCallTimeout,
                 [&, then](Result<HandlePtr> result) {
                   if (result) handle = result->get();
+                  if (result) at_first = handle->log().manifest();
                   then(result ? Status(Ok{}) : result.error());
                 });
   });
@@ -188,12 +203,22 @@ void ConvergenceCheck::salvage(Session& session) {
     });
   }
   const bool recovers = opened && !is_short_of_memory();
-  if (recovers) recover(session, handle->log().table().size());
+  if (recovers) recover(session, handle->log(), at_first);
+  if (recovers) check_snapshots(session);  // No recovery cuts into them (F6).
   remove(session);
 }
 
 // The oracle's model ends here, so these calls bypass it.
-void ConvergenceCheck::recover(Session& session, uint32_t salvaged_blocks) {
+void ConvergenceCheck::recover(Session& session, const Log& salvaged,
+                               const wire::Manifest& before) {
+  uint32_t salvaged_blocks = salvaged.table().size();
+  // Its end may be known only from a snapshot (F6), which may be removed before the recovery.
+  const wire::Moment end = moment_of(salvaged.end().position, salvaged.mark());
+  const auto has_lost_its_witness = [&](const wire::Manifest& now) {
+    return std::ranges::any_of(before.forkable().snapshots(), [&](const wire::Snapshot& one) {
+      return !precedes(one.at(), end) && !find_snapshot(now, one.id());
+    });
+  };
   for (const TrackedHandlePtr& tracked : session.handles) {
     if (!tracked->handle.expired()) tracked->client->close(tracked->handle.lock());
   }
@@ -215,6 +240,8 @@ void ConvergenceCheck::recover(Session& session, uint32_t salvaged_blocks) {
   const Future<ScriptedSession> resumed = ScriptedSession::resume(client, name);
   if (!resumed.ok()) return ctx_.verdict.violation("a recovered session is " + resumed.outcome());
   ScriptedSession owner = *resumed;
+  if ((*recovery).writes_may_be_missing && has_lost_its_witness(owner.handle().log().manifest()))
+    salvaged_blocks = owner.handle().log().table().size();
   if (owner.handle().log().table().size() != salvaged_blocks) {
     return ctx_.verdict.violation("a recovered session is not as long as the salvaged one");
   }
@@ -274,14 +301,16 @@ void ConvergenceCheck::at_end(Mortals& mortals) {
     session.handles.push_back(*owner);
     try_owner(session, *owner);
     await(kTimeToRoll, [&] { return overfull_extent(session, *owner); });
-    has_lost_blocks(session, *owner);
+    has_lost_blocks(session.oracle, *owner);
+    try_snapshots(session, *owner);
   }
+  take_families_apart();
   await(kTimeToFree, [&] {
     if (mortals.take_need_to_forget()) forget_the_dead();
     if (std::string overdue = mortals.overdue(); !overdue.empty()) return overdue;
     // A creation that was in doubt may still take effect.
     for (Session& session : workload_.sessions()) {
-      if (!cluster_.manifest(session.oracle.name())) continue;
+      if (!cluster_.session(session.oracle.name())) continue;
       remove(session);
     }
     return remains();
@@ -294,6 +323,10 @@ std::string ConvergenceCheck::remains() {
     const wire::MemoryUse use = node.server().report().memory();
     if (use.holdings() + use.headers() + use.fragments() + use.fragment_bytes() == 0) continue;
     return fmt::format("all is removed, and {} has {}", node.name(), use.ShortDebugString());
+  }
+  for (const std::string_view part : {"/sessions/", "/forks/"}) {
+    for (const std::string& key : cluster_.keys_with(part))
+      return "all is removed, and etcd has " + key;
   }
   for (Client& client : cluster_.clients()) {
     if (client.context().pipeline_bytes != 0) return client.host().name + " leaks pipeline bytes";
@@ -353,12 +386,13 @@ void ConvergenceCheck::await(Duration limit, const std::function<std::string()>&
 
 // With k = 1 a fragment is as large as its block, and it needs contiguous memory.
 bool ConvergenceCheck::is_short_of_memory() {
-  const size_t arena_bytes = config_.shape.arena_bytes;
+  const Shape& shape = config_.shape;
+  const size_t room_bytes = shape.disk_bytes > 0 ? shape.disk_bytes : shape.arena_bytes;
   return std::ranges::any_of(cluster_.nodes(), [&](Node& node) {
     if (!node.is_up()) return false;
     const Storage& store = node.server().store();
     const bool fits_any_block = store.largest_free_bytes() > config_.max_block_bytes + kKiB;
-    return store.free_bytes() < arena_bytes / (fits_any_block ? 4 : 2);
+    return store.free_bytes() < room_bytes / (fits_any_block ? 4 : 2);
   });
 }
 

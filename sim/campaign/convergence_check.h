@@ -21,9 +21,14 @@ class ConvergenceCheck {
   bool holds_within(Duration limit, const std::function<bool()>& test);
   // Whether some node is more than half full, which excuses repair that does not finish.
   bool is_short_of_memory();
+  bool forget_the_dead();
 
  private:
   using Session = Workload::Session;
+
+  static constexpr Duration kCallTimeout = 20s;
+  static constexpr Duration kTimeToRepair = 30min;
+  static constexpr Duration kTimeToFree = 30min;
 
   void check_session(Session& session);
   void forgive();
@@ -32,13 +37,24 @@ class ConvergenceCheck {
   std::string garbage(Session& session, const TrackedHandlePtr& observer);
   void try_owner(Session& session, const TrackedHandlePtr& owner);
   std::string overfull_extent(Session& session, const TrackedHandlePtr& owner);
-  bool has_lost_blocks(Session& session, const TrackedHandlePtr& handle);
+  bool is_full(const Handle& handle);
+  bool has_lost_blocks(Oracle& oracle, const TrackedHandlePtr& handle);
   Result<TrackedHandlePtr> await_report(Session& session, bool as_owner, Error loss);
   void salvage(Session& session);
-  void recover(Session& session, uint32_t salvaged_blocks);
-  bool forget_the_dead();
+  void recover(Session& session, const Log& salvaged, const wire::Manifest& before);
   void remove(Session& session);
   std::string remains();
+
+  std::vector<KnownSnapshot*> list_snapshots(Session& session);
+  TrackedHandlePtr open_snapshot(KnownSnapshot& known);
+  void drop(KnownSnapshot& known);
+  void check_snapshots(Session& session);
+  void check_snapshot(KnownSnapshot& known, const TrackedHandlePtr& tracked);
+  void try_snapshots(Session& session, const TrackedHandlePtr& owner);
+  bool goes_beyond_tolerance() const;
+  std::string shared_garbage();
+  void take_families_apart();
+  void read_all(Session& session);
 
   // These retry after an inconclusive answer, a limited number of times.
   Status retry(const std::string& what, const std::function<void(Oracle::Then)>& call);

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "core/session/log/log_end.h"
+#include "sim/campaign/claim_check.h"
 #include "sim/campaign/draft_oracle.h"
 #include "sim/cluster/script.h"
 #include "sim/world/random.h"
@@ -134,7 +135,7 @@ class DraftRun {
   void use_the_name() {
     Client& client = cluster_.client("user");
     const Duration began = world().now();
-    const auto on_handle = [this, began](const Result<HandlePtr>& found) {
+    const auto on_handle = [this, began, call = claims_.begin("")](const Result<HandlePtr>& found) {
       if (found.is(ErrorCode::kNotFound)) oracle_.on_not_found(began);
       // A call that has read an older manifest knows of no heir to go to.
       const bool has_read_the_latest = !has_lagging_copies_ && began > etcd_failed_at_;
@@ -144,6 +145,9 @@ class DraftRun {
       const uint64_t id = handle.log().manifest().id();
       say(fmt::format("{} {:x}", handle.is_read_only() ? "open" : "resume", id), Ok{});
       oracle_.on_found(id, !handle.is_read_only(), began);
+      const std::string wrong = handle.is_read_only() ? claims_.saw(call, handle.generation(), "")
+                                                      : claims_.won(call, handle.generation(), "");
+      if (!wrong.empty()) verdict_.violation("of a resume or an open, " + wrong);
       if (chance(random_, 0.1)) return evict(handle.log().view());
       handle.change({.data = kDraftsBlock}, kScriptTimeout, [](const auto&) {});
     };
@@ -177,6 +181,7 @@ class DraftRun {
   Duration etcd_failed_at_{};
   Verdict verdict_{cluster_.world().trace()};
   DraftOracle oracle_{cluster_, verdict_};
+  ClaimCheck claims_;
   std::list<std::shared_ptr<void>> faults_;
   std::vector<Pending> timers_;
   std::vector<Pending> evictions_;

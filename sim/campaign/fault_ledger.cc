@@ -1,8 +1,10 @@
 #include "sim/campaign/fault_ledger.h"
 
+#include "core/holder/holder.h"
 #include "core/paxos/mark.h"
-#include "tests/rig/arena.h"
+#include "sim/cluster/stored.h"
 #include "wire/extent.h"
+#include "wire/fork.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -17,9 +19,10 @@ bool happened(const std::map<Key, Duration>& times, const Key& key, Duration sin
   return found != times.end() && found->second >= since - kSlack;
 }
 
-std::vector<FragmentLocation> fragments_of(Node& node) {
-  const auto fragments = list_fragments(node.memory());
-  return fragments ? *fragments : std::vector<FragmentLocation>{};
+std::vector<Stored::Fragment> fragments_of(Node& node) {
+  std::vector<Stored::Fragment> fragments = stored_by(node).fragments;
+  std::erase_if(fragments, [](const Stored::Fragment& fragment) { return fragment.size == 0; });
+  return fragments;
 }
 
 }  // namespace
@@ -29,10 +32,11 @@ FaultLedger::FaultLedger(Cluster& cluster) : cluster_(cluster) {
     packet_fault_at_[std::minmax(packet.from->index, packet.to->index)] = cluster_.world().now();
   });
   cluster.network().tap([this](const Packet& packet) { observe(packet); });
-  cluster.tap_manifests([this](const wire::Manifest& manifest) {
+  cluster.tap_sessions([this](const wire::Manifest& manifest) {
     session_of_[ExtentId{open_extent(manifest).id()}] = manifest.name();
     note_use(manifest.name(), open_extent(manifest));
     for (const wire::Extent& successor : manifest.successors()) {
+      session_of_[ExtentId{successor.id()}] = manifest.name();
       unused_successors_[ExtentId{successor.id()}] = {manifest.name(), successor};
     }
   });
@@ -43,9 +47,20 @@ void FaultLedger::observe(const Packet& packet) {
   if (packet.reply != nullptr && packet.reply->status() == wire::Reply::FULL) {
     short_of_room_at_ = cluster_.world().now();
   }
+  // After a reboot, a node votes only once etcd has taken its stamp (R17).
+  const Duration now = cluster_.world().now();
+  if (packet.reply != nullptr && packet.reply->detail() == kDiskIsUnchecked &&
+      has_etcd_refused_writes(now)) {
+    silent_at_[packet.from->index] = now;
+  }
+  // One that has restarted while etcd has no majority is out until that is back.
+  if (packet.reply != nullptr && packet.reply->detail().ends_with("that it was not forgotten") &&
+      has_etcd_lacked_a_majority(now)) {
+    silent_at_[packet.from->index] = now;
+  }
   if (packet.request == nullptr || !packet.request->has_accept()) return;
   const ExtentId extent{packet.request->accept().slot().extent()};
-  if (packet.request->accept().mark().deletion()) sent_a_deletion_.insert(extent);
+  if (ends_the_session(packet.request->accept().mark())) sent_a_deletion_.insert(extent);
   if (const auto successor = unused_successors_.extract(extent)) {
     note_use(successor.mapped().first, successor.mapped().second);
   }
@@ -69,6 +84,10 @@ bool FaultLedger::was_short_of_room(Duration since) const {
 
 bool FaultLedger::was_being_deleted(const std::string& session, Duration since) const {
   return happened(being_deleted_at_, session, since);
+}
+
+std::shared_ptr<void> FaultLedger::stall(const Node& node) {
+  return begin(stalls_[node.host().index]);
 }
 
 std::shared_ptr<void> FaultLedger::disrupt() { return begin(disruptions_); }
@@ -104,15 +123,15 @@ void FaultLedger::note_destroyed(Node& node) {
   destroyed_.insert(node.rack());
   RackLosses& losses = losses_[node.rack()];
   std::set<Record> taken;
-  for (const FragmentLocation& fragment : fragments_of(node)) {
-    const Record record{fragment.extent, fragment.record};
+  for (const Stored::Fragment& fragment : fragments_of(node)) {
+    const Record record{fragment.extent, fragment.id};
     if (!losses[record].slots.contains(fragment.slot)) taken.insert(record);
   }
   for (const Record& record : taken) ++losses[record].times;
   for (Node& neighbour : cluster_.nodes()) {
     if (neighbour.rack() != node.rack()) continue;
-    for (const FragmentLocation& fragment : fragments_of(neighbour)) {
-      const Record record{fragment.extent, fragment.record};
+    for (const Stored::Fragment& fragment : fragments_of(neighbour)) {
+      const Record record{fragment.extent, fragment.id};
       if (taken.contains(record)) losses[record].slots.insert(fragment.slot);
     }
   }
@@ -128,8 +147,8 @@ int FaultLedger::fragments_out(ExtentId extent, RecordId record, const Host& cli
   Racks silent;
   for (Node& node : cluster_.nodes()) {
     if (retired_.contains(node.host().index) || !was_silent(node, client, since)) continue;
-    for (const FragmentLocation& fragment : fragments_of(node)) {
-      if (fragment.extent == extent && fragment.record == record &&
+    for (const Stored::Fragment& fragment : fragments_of(node)) {
+      if (fragment.extent == extent && fragment.id == record &&
           !out[node.rack()].slots.contains(fragment.slot))
         silent.insert(node.rack());
     }
@@ -185,7 +204,7 @@ void FaultLedger::watch() {
   }
   std::erase_if(sent_a_deletion_, [this](ExtentId extent) {
     const std::string& session = session_of_.at(extent);
-    const std::optional<wire::Manifest> manifest = cluster_.manifest(session);
+    const std::optional<wire::Manifest> manifest = cluster_.session(session);
     return !manifest || open_extent(*manifest).id() != raw(extent);
   });
   for (const ExtentId extent : sent_a_deletion_) {
@@ -196,6 +215,7 @@ void FaultLedger::watch() {
 
 bool FaultLedger::was_silent(const Node& node, const Host& client, Duration since) const {
   const size_t index = node.host().index;
+  if (stalls_.contains(index) && lasted_until(stalls_.at(index), since)) return true;
   return !node.is_answering() || happened(silent_at_, index, since) ||
          happened<std::pair<size_t, size_t>>(packet_fault_at_, std::minmax(index, client.index),
                                              since);

@@ -21,6 +21,10 @@ class FaultLedger {
   // It may have a new incarnation, and so its votes may not count. A restart with the memory and
   // the witness intact is not noted here, because it excuses nothing (R4).
   void note_restarted(const Node& node);
+  // An old disk may bring anything back.
+  void note_old_disk() { old_disk_at_ = cluster_.world().now(); }
+  // The node counts as silent until the result is dropped.
+  [[nodiscard]] std::shared_ptr<void> stall(const Node& node);
   // It will never return. That counts as destruction, until repair has replaced it.
   void note_retired(const Node& node) { retired_.insert(node.host().index); }
   // It has been paused or down until now.
@@ -65,6 +69,7 @@ class FaultLedger {
   bool has_etcd_refused_writes(Duration since) const;
   bool has_etcd_lacked_a_majority(Duration since) const;
   bool has_etcd_hidden_the_latest(Duration since) const;
+  bool has_had_an_old_disk(Duration since) const { return old_disk_at_ >= since; }
   // Whether some node has refused a request for lack of memory.
   bool was_short_of_room(Duration since) const;
   // Whether the extent that etcd has as the session's open one had been sent a mark that says
@@ -105,11 +110,13 @@ class FaultLedger {
   // By the hosts' indexes.
   std::set<size_t> retired_;
   std::map<size_t, Duration> silent_at_;
+  std::map<size_t, Episodes> stalls_;
   std::map<std::pair<size_t, size_t>, Duration> packet_fault_at_;
   std::map<ExtentId, std::string> session_of_;
   std::set<ExtentId> sent_a_deletion_;
   std::map<std::string, Duration> being_deleted_at_;
   Duration short_of_room_at_ = -1h;
+  Duration old_disk_at_ = -1h;
   Episodes disruptions_;
   Episodes full_etcd_;
   Episodes disturbed_etcd_;

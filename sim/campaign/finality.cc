@@ -2,10 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "coding/checksum.h"
 #include "core/flow/slots.h"
 #include "core/membership/member_list.h"
-#include "core/store/format.h"
+#include "sim/cluster/stored.h"
 #include "wire/extent.h"
 
 namespace shardkeep::sim {
@@ -23,21 +22,14 @@ std::string find_way_back(Cluster& cluster, const Log& log, uint32_t index, Dura
   SlotMask slots;
   std::string holders;
   for (Node& node : cluster.nodes()) {
-    if (is_given_up(cluster, node) || !check_label(node.memory())) continue;
-    scan_entries(node.memory(), [&](auto, const wire::StoredEntry& entry) {
-      const wire::StoredFragment& stored = entry.fragment();
-      if (entry.extent() != extent->id() || !entry.has_fragment() ||
-          id_of(stored.record()) != version->record()) {
-        return;
-      }
-      const ByteView bytes = node.memory().subspan(stored.offset(), stored.size());
-      if (stored.checksum() !=
-          fragment_checksum(version->extent, entry.slot(), version->record(), bytes)) {
-        return;
-      }
-      slots.set(entry.slot());
+    if (is_given_up(cluster, node)) continue;
+    for (const Stored::Fragment& fragment : stored_by(node).fragments) {
+      if (!fragment.intact || fragment.extent != version->extent ||
+          fragment.id != version->record())
+        continue;
+      slots.set(fragment.slot);
       holders += fmt::format(" {}", node.name());
-    });
+    }
   }
   if (slots.count() < extent->code().k()) return "";
   return fmt::format("block {} is called lost, and has enough fragments on{}", index, holders);

@@ -22,11 +22,22 @@ bool is_its_session(const TrackedHandle& tracked, const State& state) {
   return tracked.creators == std::set{state.created_by};
 }
 
-// Whether the handle is the owner, and the change's name is taken or its block does not exist.
+// Whether the handle is the owner, and the name of some step is taken or its block does not exist.
 bool gives_reason(const State& state, const Edit& change, ErrorCode refusal) {
   if (state.owner != change.handle) return false;
-  if (refusal == ErrorCode::kNotFound) return change.index >= state.blocks.size();
-  return std::ranges::count(state.blocks, change.name, &BlockState::name) > 0;
+  std::vector<std::string> names;
+  for (const BlockState& block : state.blocks) names.push_back(block.name);
+  for (const Edit& step : change.steps()) {
+    const bool is_reason = refusal == ErrorCode::kNotFound
+                               ? step.index >= names.size() && step.kind != Edit::Kind::kAppend &&
+                                     step.kind != Edit::Kind::kTruncate
+                               : !step.name.empty() && std::ranges::count(names, step.name) > 0;
+    if (is_reason) return true;
+    if (step.kind == Edit::Kind::kAppend) names.push_back(step.name);
+    if (step.kind == Edit::Kind::kTruncate)
+      names.resize(std::min<size_t>(names.size(), step.index));
+  }
+  return false;
 }
 
 }  // namespace
@@ -37,7 +48,8 @@ int OracleContext::tolerance(bool critical) const {
 }
 
 Model::Test Oracle::looks_like(const Handle& handle) {
-  return [&log = handle.log()](const State& state) {
+  return [&log = handle.log(), forkable = handle.options().forkable](const State& state) {
+    if (state.forkable != forkable) return false;
     if (!state.exists() || state.blocks.size() != log.table().size()) return false;
     for (uint32_t index = 0; index < state.blocks.size(); ++index) {
       if (log.certain_version(index) == nullptr) continue;
@@ -77,6 +89,7 @@ void Oracle::check_view(const Call& call, const Handle& handle) {
 // `looks_like` passes over the blocks behind a gap. But a handle that counts as listed describes
 // them to its caller, and judges names without them, so only failures can excuse a gap.
 void Oracle::check_listing(const Call& call, const TrackedHandle& tracked) {
+  if (reads_ && reads_->has_come_back) return;
   const HandlePtr handle = tracked.handle.lock();
   const auto lacks_more_than_is_lost = [&](const wire::Extent& extent) {
     const ExtentId id{extent.id()};
@@ -99,22 +112,32 @@ bool Oracle::needed_an_impossible_roll(const Call& call) const {
          ctx_.ledger.has_etcd_refused_writes(call.since);
 }
 
-void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
+// A write may seek room until its deadline, and must then say *full*. This one was cut short.
+bool Oracle::was_closed_while_seeking_room(const Call& call) const {
+  const HandlePtr handle = call.tracked->handle.lock();
+  return (!handle || handle->is_closed()) &&
+         ctx_.ledger.was_short_of_room(ctx_.cluster.world().now() - kAmpleTime / 2);
+}
+
+void Oracle::check_write(const Call& call, const Edit& change, const std::vector<Memory>& bytes,
                          const Result<uint32_t>& index) {
   const bool timed_out = index.is(ErrorCode::kInDoubt) || index.is(ErrorCode::kUnavailable);
-  if (timed_out && !needed_an_impossible_roll(call)) check_timeout(call);
+  const bool is_a_rewind = change.kind == Edit::Kind::kRewind;
+  if (timed_out && !needed_an_impossible_roll(call) && !has_waited_for_a_rewind(call) &&
+      !was_closed_while_seeking_room(call)) {
+    check_timeout(call);
+  }
   TrackedHandle& tracked = *call.tracked;
   using Outcome = PipelineCheck::Outcome;
   const Outcome failure = index.is(ErrorCode::kInDoubt) ? Outcome::kInDoubt : Outcome::kRefused;
   require(tracked.pipeline.end(call.number, index ? Outcome::kAcknowledged : failure), call,
           "its pipeline has a hole");
   if (index.is(ErrorCode::kInDoubt)) return;
-  const bool is_append = change.kind == Edit::Kind::kAppend;
   if (!index) {
     require(model_.refused(call.number), call, "it failed for sure, and has been seen");
     if (index.is(ErrorCode::kFenced) || is_lost_end(index.error()))
       check_error(call, index.error());
-    if (index.is(ErrorCode::kExists) || index.is(ErrorCode::kNotFound)) {
+    if (!is_a_rewind && (index.is(ErrorCode::kExists) || index.is(ErrorCode::kNotFound))) {
       const auto refuses = [&](const State& state) {
         return gives_reason(state, change, index.error().code);
       };
@@ -122,25 +145,44 @@ void Oracle::check_write(const Call& call, const Edit& change, ByteView bytes,
     }
     return;
   }
-  const std::string excess = find_excess(change, *index, ctx_.cluster.shape().limits);
-  require(excess.empty(), call, excess);
   require(call.number < tracked.fenced_before, call, "the handle had been fenced for good");
-  require(model_.acknowledged(call.number, is_append ? std::optional(*index + 1) : std::nullopt),
-          call, fmt::format("it was acknowledged, with index {}", *index));
+  std::optional<size_t> length;
+  if (change.kind == Edit::Kind::kAppend) length = *index + 1;
+  if (change.kind == Edit::Kind::kCommit || is_a_rewind) length = *index;
+  require(model_.acknowledged(call.number, length), call,
+          fmt::format("it was acknowledged, with index {}", *index));
   tracked.last_acknowledged = call.number;
+  tracked.acknowledged.insert(call.number);
   tracked.has_lost_its_end = false;
-  if (change.kind == Edit::Kind::kTruncate) check_protection(call);
-  if (is_append || change.kind == Edit::Kind::kOverwrite) {
-    ctx_.evictions.note_use(*tracked.handle.lock(), call.since);
-  }
-  if (bytes.size() >= kMinDistinctBytes) check_placement(call, *index, bytes);
+  if (change.steps().front().kind == Edit::Kind::kTruncate) check_protection(call);
+  if (change.steps().back().has_block())
+    ctx_.evictions.note_use(id_of(*tracked.handle.lock()), call.since);
+  check_steps(call, change, bytes, *index);
   check_view(call, *tracked.handle.lock());
   check_listing(call, tracked);
 }
 
+void Oracle::check_steps(const Call& call, const Edit& change, const std::vector<Memory>& bytes,
+                         uint32_t result) {
+  const bool is_a_commit = change.kind == Edit::Kind::kCommit;
+  if (is_a_commit) ctx_.cluster.world().counters().add("sim.commits");
+  std::set<uint32_t> written_later;
+  for (size_t i = bytes.size(); i-- > 0;) {
+    const Edit& step = change.steps()[i];
+    const bool is_append = step.kind == Edit::Kind::kAppend;
+    const uint32_t index = !is_a_commit ? result
+                           : is_append  ? result - (bytes.size() - i)
+                                        : step.index;
+    const std::string excess = find_excess(step, index, ctx_.cluster.shape().limits);
+    require(excess.empty(), call, excess);
+    if (written_later.insert(index).second && bytes[i].size() >= kMinDistinctBytes)
+      check_placement(call, index, bytes[i]);
+  }
+}
+
 void Oracle::check_placement(const Call& call, uint32_t index, ByteView bytes) {
   const bool critical = !model_.could_see(call.number, [&](const State& state) {
-    return state.last_write == call.number && !state.blocks.at(index).critical;
+    return state.last_write == call.number && !state.blocks.at(index).critical && !state.forkable;
   });
   const int margin = ctx_.acks.margin_of(bytes);
   if (margin >= ctx_.tolerance(critical)) return;
@@ -162,7 +204,7 @@ void Oracle::check_protection(const Call& call) {
   const std::vector<CallNumber> truncations = std::exchange(tracked.unprotected, {});
   for (const CallNumber truncation : truncations) protected_[truncation] = latest_call_;
   const Log& log = handle->log();
-  const auto manifest = ctx_.cluster.manifest(name_);
+  const auto manifest = ctx_.cluster.session(name_);
   if (latest_write_ != call.number || !manifest || manifest->id() != log.manifest().id()) return;
   const State& state = model_.some_state();
   for (uint32_t index = 0; index < state.blocks.size(); ++index) {
@@ -180,6 +222,7 @@ void Oracle::check_protection(const Call& call) {
 
 bool Oracle::has_critical_parity(const BlockState& block, const Call& call) const {
   const auto said = protected_.find(block.brought_back_by);
+  if (block.may_be_shared) return true;
   return block.critical &&
          (block.brought_back_by == 0 || (said != protected_.end() && said->second < call.number));
 }
@@ -198,10 +241,11 @@ std::optional<CallNumber> Oracle::only_write_seen(const Call& call, uint32_t ind
 void Oracle::check_version(const Call& call, const Block& block) {
   const uint64_t version = block.info.version;
   const uint64_t digest = mix(checksum(block.data), block.data.size());
-  require(version != 0 && digests_by_version_.try_emplace(version, digest).first->second == digest,
-          call, "a block has the version of other bytes");
+  require(
+      version != 0 && ctx_.digests_by_version.try_emplace(version, digest).first->second == digest,
+      call, "a block has the version of other bytes");
   if (block.data.size() < kMinDistinctBytes) return;
-  require(versions_by_digest_.try_emplace(digest, version).first->second == version, call,
+  require(ctx_.versions_by_digest.try_emplace(digest, version).first->second == version, call,
           "a block has changed its version without a write");
 }
 
@@ -209,7 +253,8 @@ void Oracle::check_block(const Call& call, uint32_t index, const Block& block) {
   if (const auto write = called_lost_at_.empty() ? std::nullopt : only_write_seen(call, index)) {
     const auto lost = called_lost_at_.find(*write);
     require(lost == called_lost_at_.end() || call.since <= lost->second ||
-                was_rolled_back(ctx_.cluster, lost->second - 1s),
+                was_rolled_back(ctx_.cluster, lost->second - 1s) ||
+                ctx_.ledger.has_had_an_old_disk(lost->second - 1s),
             call, fmt::format("block {} was called lost, and is back", index));
   }
   check_bytes(call, index, block);
@@ -221,8 +266,7 @@ void Oracle::check_bytes(const Call& call, uint32_t index, const Block& block) {
     if (index >= state.blocks.size()) return false;
     const BlockState& expected = state.blocks[index];
     return expected.size == block.data.size() && expected.name == block.info.name &&
-           std::ranges::equal(block.data,
-                              contents_of(contents_seed_, expected.bytes, expected.size));
+           std::ranges::equal(block.data, contents_.of(expected.bytes, expected.size));
   });
   if (right && block.info.index == index && block.info.size == block.data.size()) return;
   require(false, call,
@@ -234,6 +278,7 @@ void Oracle::check_error(const Call& call, const Error& error, std::optional<uin
   if (error.code == ErrorCode::kFenced) return check_fenced(call);
   if (error.code == ErrorCode::kUnavailable) return check_timeout(call);
   if (error.code == ErrorCode::kNotFound) {
+    if (reads_ && reads_->may_be_gone()) return;
     const auto lacks_it = [&](const State& state) {
       return !state.exists() || (index && *index >= state.blocks.size()) ||
              // A handle stays with its session, whatever takes the name later.
@@ -270,10 +315,10 @@ bool Oracle::has_waited_for_etcd(const Call& call) {
   const auto is_gone = [&](const State& state) {
     return !state.exists() || (call.tracked && !is_its_session(*call.tracked, state));
   };
-  if (model_.could_see(call.number, is_gone)) return true;
+  if (model_.could_see(call.number, is_gone) || (reads_ && reads_->may_be_gone())) return true;
   // A handle that knows the session's nodes needs no member at all.
   const HandlePtr handle = call.tracked ? call.tracked->handle.lock() : nullptr;
-  const auto latest = ctx_.cluster.manifest(name_);
+  const auto latest = ctx_.cluster.session(name_);
   const bool is_current =
       handle && latest &&
       handle->log().manifest().SerializeAsString() == latest->SerializeAsString();
@@ -297,17 +342,20 @@ void Oracle::check_finality(const Call& call, uint32_t index) {
   const auto handle = call.tracked ? call.tracked->handle.lock() : nullptr;
   if (!write || !handle) return;
   called_lost_at_[*write] = ctx_.cluster.world().now();
+  if (ctx_.ledger.has_had_an_old_disk(call.since)) return;
   const std::string way_back = find_way_back(ctx_.cluster, handle->log(), index, call.since);
   require(way_back.empty(), call, way_back);
 }
 
 void Oracle::check_lost_block(const Call& call, uint32_t index, bool is_final) {
+  if (reads_ && reads_->has_come_back) return;
   if (is_final) check_finality(call, index);
   const bool critical = !model_.could_see(call.number, [&](const State& state) {
     return index < state.blocks.size() && !has_critical_parity(state.blocks[index], call);
   });
   const auto was_lost_before = [&](const State& state) {
-    return index < state.blocks.size() && lost_writes_.contains(state.blocks[index].bytes);
+    return index < state.blocks.size() &&
+           ctx_.lost_contents.contains(contents_.key_of(state.blocks[index].bytes));
   };
   if (model_.could_see(call.number, was_lost_before)) return;
   const FaultLedger& ledger = ctx_.ledger;
@@ -330,7 +378,8 @@ void Oracle::check_lost_block(const Call& call, uint32_t index, bool is_final) {
                       critical ? "critical" : "bulk", index, out));
   if (!keeps_losses_) return;
   model_.could_see(call.number, [&](const State& state) {
-    if (index < state.blocks.size()) lost_writes_.insert(state.blocks[index].bytes);
+    if (index < state.blocks.size())
+      ctx_.lost_contents.insert(contents_.key_of(state.blocks[index].bytes));
     return false;
   });
 }
@@ -360,8 +409,8 @@ void Oracle::check_one_version(const Call& call, const Streaming& streaming) {
       const BlockState& expected = state.blocks[index];
       const auto [is_same, is_new] = known.try_emplace({index, expected.bytes});
       if (is_new) {
-        is_same->second = std::ranges::equal(
-            block.data, contents_of(contents_seed_, expected.bytes, expected.size));
+        is_same->second =
+            std::ranges::equal(block.data, contents_.of(expected.bytes, expected.size));
       }
       return is_same->second;
     });

@@ -114,6 +114,7 @@ void Maintenance::carry_out(Procedure procedure) {
     case Procedure::kRename:
       // Nodes that start later find the old names in etcd as well as the new ones.
       if (in_turn([&](Node& node) -> Node& { return rename(node); })) in_turn(started);
+      for (const std::string& name : std::exchange(former_names_, {})) forget(name);
       return;
     case Procedure::kMove:
       in_turn([&](Node& node) -> Node& { return move(node); });
@@ -241,6 +242,7 @@ bool Maintenance::await_signal(const std::string& what, const std::function<bool
       for (const Node& node : cluster_.nodes()) {
         if (!node.is_up()) forget(node);
       }
+      for (const std::string& name : std::exchange(former_names_, {})) forget(name);
       continue;
     }
     trace_.say("OPERATOR gives up, because {}", what);
@@ -262,7 +264,10 @@ Node& Maintenance::rename(Node& node) {
   const std::string old_name = node.name();
   node.flags().name = fmt::format("host-{}", random_.next());
   trace_.say("OPERATOR renames {} to {}", old_name, node.name());
-  if (chance(random_, 0.5)) return start_as_new_if_refused(node);
+  if (chance(random_, 0.5)) {
+    former_names_.push_back(old_name);
+    return start_as_new_if_refused(node);
+  }
   if (node.try_start()) return node;
   node.flags().name = old_name;
   return started(node);
@@ -318,11 +323,11 @@ void Maintenance::switch_off(Node& node) {
 }
 
 // The command is refused until the node counts as down.
-void Maintenance::forget(const Node& node) {
-  if (!cluster_.member(node.name())) return;  // It died before it had registered.
-  trace_.say("OPERATOR forgets {}", node.name());
-  if (convergence_.holds_within(kPatience, [&] { return operator_.forget(node.name()); })) return;
-  ctx_.verdict.violation(node.name() + " is down, and cannot be forgotten");
+void Maintenance::forget(const std::string& name) {
+  if (!cluster_.member(name)) return;  // It died before it had registered.
+  trace_.say("OPERATOR forgets {}", name);
+  if (convergence_.holds_within(kPatience, [&] { return operator_.forget(name); })) return;
+  ctx_.verdict.violation(name + " is down, and cannot be forgotten");
 }
 
 // All batches together get about as many calls as a round of faults.

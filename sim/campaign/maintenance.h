@@ -49,7 +49,8 @@ class Maintenance {
   bool is_called_empty(const Batch& batch);
   void stop(const std::vector<Node*>& nodes);
   void switch_off(Node& node);
-  void forget(const Node& node);
+  void forget(const Node& node) { forget(node.name()); }
+  void forget(const std::string& name);
   void work_a_little();
   void wait(Duration span);
 
@@ -63,6 +64,7 @@ class Maintenance {
   Trace& trace_;
   Random random_;
   std::vector<Batch> batches_;
+  std::vector<std::string> former_names_;  // Of machines that have joined anew, until forgotten.
   Pending end_of_work_;
 };
 

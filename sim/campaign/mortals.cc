@@ -3,6 +3,7 @@
 #include "core/manifests/announcer.h"
 #include "core/store/store.h"
 #include "sim/world/random.h"
+#include "wire/draft.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -161,8 +162,11 @@ bool Mortals::may_have_remains(const wire::Manifest& manifest) {
 
 bool is_reported(Cluster& cluster, const std::string& session) {
   return std::ranges::any_of(cluster.nodes(), [&](Node& node) {
-    return node.is_up() && std::ranges::count(node.server().report().repair().troubles(), session,
-                                              &wire::RepairReport::Trouble::session) > 0;
+    const auto name_of = [](const wire::RepairReport::Trouble& trouble) {
+      return public_name(trouble.session());
+    };
+    return node.is_up() &&
+           std::ranges::count(node.server().report().repair().troubles(), session, name_of) > 0;
   });
 }
 

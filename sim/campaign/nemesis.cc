@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "core/catalog/tuning.h"
+#include "core/manifests/manifest_keys.h"
 #include "core/store/format.h"
+#include "sim/cluster/mistaken_start.h"
 #include "sim/cluster/script.h"
 #include "sim/world/match.h"
 #include "sim/world/random.h"
@@ -14,6 +16,7 @@ namespace {
 using wire::Request;
 
 constexpr size_t kMaxRetirements = 2;
+constexpr double kMistakeChance = 0.2;
 
 constexpr std::array kFilteredKinds{Request::kAccept,  Request::kAccept,  Request::kAccept,
                                     Request::kPromise, Request::kPut,     Request::kPut,
@@ -32,7 +35,8 @@ bool is_critical_step(const Packet& packet) {
 }
 
 bool is_disruptive(Fault fault) {
-  return (fault >= Fault::kSlowHost && fault <= Fault::kBadNetwork) || fault == Fault::kClientPause;
+  return (fault >= Fault::kSlowHost && fault <= Fault::kBadNetwork) ||
+         fault == Fault::kClientPause || fault == Fault::kLateChange;
 }
 
 bool fits(Racks racks, const Node& node, size_t allowance) {
@@ -60,6 +64,7 @@ Nemesis::Nemesis(Cluster& cluster, const SeedConfig& config, FaultLedger& ledger
 
 void Nemesis::start() {
   cluster_.etcd().behaviour() = config_.etcd;
+  draw_latencies_of_disks();
   if (config_.etcd.late_chance > 0)
     heal_later(config_.round_length, [disturbed = ledger_.disturb_etcd()] {});
   if (!config_.faults.empty()) inject_later();
@@ -123,7 +128,7 @@ void Nemesis::inject(Fault fault, Host* target) {
     case Fault::kCrashWithoutWitness:
       return crash(*node, fault);
     case Fault::kCrashToOld:
-      return roll_back(*node);
+      return node->has_disk() ? put_back_an_old_disk(*node) : roll_back(*node);
     case Fault::kCleanRestart:
       return restart_cleanly(*node);
     case Fault::kRestartOfAll:
@@ -154,7 +159,7 @@ void Nemesis::inject(Fault fault, Host* target) {
     case Fault::kDrain:
       return drain(one_of(random_, {node->name(), node->rack()}));
     case Fault::kCorruption:
-      return corrupt(*node);
+      return node->has_disk() ? rot_disk(*node) : corrupt(*node);
     case Fault::kEtcdOutage:
       return take_out_etcd_members();
     case Fault::kEtcdFull:
@@ -175,6 +180,14 @@ void Nemesis::inject(Fault fault, Host* target) {
       return client->restart(draw_skew());
     case Fault::kClientPause:
       return pause(client->process());
+    case Fault::kPowerCut:
+      return cut_power_widely();
+    case Fault::kDiskStall:
+      return stall_disk(*node);
+    case Fault::kFailedFlush:
+      return fail_a_flush(*node);
+    case Fault::kLateChange:
+      return delay_changes();
   }
 }
 
@@ -183,7 +196,7 @@ void Nemesis::crash(Node& node, Fault how) {
   const auto old = old_memories_.find(node.host().index);
   if (how == Fault::kCrashToOld && old->second.first != node.id()) return;
   const bool allowed = how == Fault::kCrash                 ? may_restart_intact(node)
-                       : how == Fault::kCrashWithoutWitness ? may_restart(node)
+                       : how == Fault::kCrashWithoutWitness ? may_reboot(node)
                                                             : may_destroy(node);
   if (!allowed) return;
   trace_.say("FAULT {} crashes, and its memory is {}", node.name(),
@@ -195,6 +208,7 @@ void Nemesis::crash(Node& node, Fault how) {
   if (how == Fault::kCrashWithoutWitness) node.lose_witness();
   if (how == Fault::kCrashToOld) node.set_memory(old->second.second);
   if (how == Fault::kCrashToEmpty) chance(random_, 0.2) ? node.replace_identity() : node.wipe();
+  if (how == Fault::kCrashToEmpty && node.has_disk()) node.drive().set_image({});
   keep_down(node, draw_length(), [this, &node] { node.start(draw_skew()); });
 }
 
@@ -252,11 +266,15 @@ void Nemesis::restart_all() {
 
 void Nemesis::cut_power(const std::string& rack, Duration length) {
   for (Node& node : cluster_.nodes()) {
-    if (node.rack() != rack || !is_free(node) || !may_destroy(node)) continue;
-    trace_.say("FAULT {} loses power", node.name());
-    node.power_off();
-    keep_down(node, length, [&node] { node.power_on(); });
+    if (node.rack() == rack) cut_power(node, length);
   }
+}
+
+void Nemesis::cut_power(Node& node, Duration length) {
+  if (!is_free(node) || (!node.has_disk() && !may_destroy(node))) return;
+  trace_.say("FAULT {} loses power", node.name());
+  node.power_off();
+  keep_down(node, length, [&node] { node.power_on(); });
 }
 
 void Nemesis::black_out() {
@@ -335,7 +353,8 @@ void Nemesis::partition() {
 
 // This is what leaves a mark or a record on a minority of slots.
 void Nemesis::filter(Host& host) {
-  const Request::BodyCase kind = one_of(random_, kFilteredKinds);
+  const bool of_relays = config_.has_crowds_of_readers && chance(random_, 0.4);
+  const Request::BodyCase kind = of_relays ? Request::kLoad : one_of(random_, kFilteredKinds);
   const bool of_replies = chance(random_, 0.3);
   const std::vector<Host*> spared = some_hosts();
   trace_.say("FAULT the {} {} of {} are held, except with{}",
@@ -343,6 +362,25 @@ void Nemesis::filter(Host& host) {
              of_replies ? "replies" : "requests", host.name, names_of(spared));
   heal_later(cluster_.network().hold(of_replies ? replies(kind) & to(host) & ~from(spared)
                                                 : requests(kind) & from(host) & ~to(spared)));
+}
+
+// They all arrive in the end, although their senders may have given up, or sent them again.
+void Nemesis::delay_changes() {
+  const std::string keys = key_prefix(NodeIdentity().cluster, cluster_.id());
+  const auto [what, kind] = one_of<std::pair<const char*, Match>>(
+      random_, {{"requests for snapshots", requests(Request::kTakeSnapshot)},
+                {"requests for snapshots", requests(Request::kTakeSnapshot)},
+                {"drops of snapshots", requests(Request::kDropSnapshot)},
+                {"drops of extents", requests(Request::kDrop)},
+                {"creations", requests(Request::kCreate)},
+                {"transactions of forks", etcd_writes(keys + std::string(kForkKeyPrefix))},
+                {"transactions of forks", etcd_writes(keys + std::string(kForkKeyPrefix))},
+                {"hints", requests(Request::kManifestChanged)}});
+  const std::vector<Host*> spared = chance(random_, 0.5) ? some_hosts() : std::vector<Host*>();
+  trace_.say("FAULT {} are late, except with{}", what, names_of(spared));
+  GatePtr gate = cluster_.network().hold(kind & ~from(spared) & ~to(spared));
+  heal_later(one_of(random_, {draw_length(), config_.longest_fault}),
+             [gate = std::shared_ptr(std::move(gate))] {});
 }
 
 void Nemesis::hide_headers() {
@@ -422,7 +460,12 @@ bool Nemesis::may_destroy(Node& node) {
 
 void Nemesis::keep_down(Node& node, Duration length, std::function<void()> bring_back) {
   taken_down_.insert(node.host().index);
-  heal_later(length, [this, &node, bring_back = std::move(bring_back)] {
+  auto mistake = chance(random_, kMistakeChance)
+                     ? start_by_mistake_after(length / 2, cluster_, node)
+                     : nullptr;
+  heal_later(length, [this, &node, mistake = std::move(mistake),
+                      bring_back = std::move(bring_back)]() mutable {
+    mistake.reset();
     taken_down_.erase(node.host().index);
     ledger_.note_silent(node);
     bring_back();
@@ -457,7 +500,7 @@ int64_t Nemesis::draw_skew() {
 }
 
 std::optional<wire::Extent> Nemesis::some_extent() {
-  const auto manifest = cluster_.manifest(fmt::format("s{}", random_.below(config_.sessions)));
+  const auto manifest = cluster_.session(fmt::format("s{}", random_.below(config_.sessions)));
   return manifest ? std::optional(one_of(random_, manifest->extents())) : std::nullopt;
 }
 

@@ -39,6 +39,7 @@ class Nemesis {
   void drain(const std::string& name);
   void cause_disaster();
   void cut_power(const std::string& rack, Duration length);
+  void cut_power(Node& node, Duration length);
   void black_out();
   void cut_off(const std::string& rack, Duration length);
   void flap(const std::string& rack, int times);
@@ -46,14 +47,24 @@ class Nemesis {
   void slow_down(Host& host);
   void partition();
   void filter(Host& host);
+  void delay_changes();
   void hide_headers();
   void degrade_network();
   void corrupt(Node& node);
   void take_out_etcd_members();
 
+  void draw_latencies_of_disks();
+  void cut_power_widely();
+  void stall_disk(Node& node);
+  void fail_a_flush(Node& node);
+  void put_back_an_old_disk(Node& node);
+  void rot_disk(Node& node);
+
   // These return whether the round's limit on faults allows this one, and if so enter it in the
   // ledger.
   bool may_restart(const Node& node);
+  // A disk keeps the votes, so that excuses nothing (R18).
+  bool may_reboot(const Node& node) { return node.has_disk() || may_restart(node); }
   bool may_restart_intact(const Node& node);
   bool may_destroy(Node& node);
   bool is_free(const Node& node) const { return !taken_down_.contains(node.host().index); }

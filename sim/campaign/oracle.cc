@@ -10,7 +10,20 @@ namespace {
 
 using Kind = Edit::Kind;
 
-Change for_the_system(const Edit& change, ByteView bytes) {
+Commit commit_of(const Edit& change, const std::vector<Memory>& bytes) {
+  Commit commit;
+  for (size_t i = 0; i < change.parts.size(); ++i) {
+    const Edit& part = change.parts[i];
+    if (part.kind == Kind::kTruncate) commit.truncate = part.index;
+    if (part.kind == Kind::kOverwrite)
+      commit.writes.push_back({part.index, bytes[i], part.critical});
+    if (part.kind == Kind::kAppend) commit.appends.push_back({bytes[i], part.name, part.critical});
+  }
+  return commit;
+}
+
+Change for_the_system(const Edit& change, const std::vector<Memory>& bytes) {
+  if (change.kind == Kind::kCommit) return change_of(commit_of(change, bytes));
   using To = Change::Kind;
   const To kind = change.kind == Kind::kAppend      ? To::kAppend
                   : change.kind == Kind::kOverwrite ? To::kOverwrite
@@ -18,7 +31,7 @@ Change for_the_system(const Edit& change, ByteView bytes) {
                                                     : To::kDemote;
   return {.kind = kind,
           .index = change.index,
-          .data = bytes,
+          .data = bytes.front(),
           .critical = change.critical,
           .name = change.name};
 }
@@ -33,6 +46,7 @@ Oracle::Call::Call(Oracle& oracle, Client& client, TrackedHandlePtr tracked, Cal
       tracked(std::move(tracked)),
       number(number),
       since(oracle.ctx_.cluster.world().now()),
+      claim(oracle.claims_.begin_a_look()),
       oracle_(oracle),
       what_(std::move(what)) {
   ++oracle_.calls_in_progress_;
@@ -42,11 +56,14 @@ Oracle::Call::Call(Oracle& oracle, Client& client, TrackedHandlePtr tracked, Cal
 void Oracle::Call::end() {
   if (std::exchange(ended_, true)) return;
   --oracle_.calls_in_progress_;
+  if (at_end) at_end();
   oracle_.model_.end(number);
 }
 
 std::string Oracle::Call::describe() const {
-  return fmt::format("{} call {} ({} on {})", oracle_.name_, number, what_, client.host().name);
+  return fmt::format("{}{} call {} ({} on {})", oracle_.name_,
+                     oracle_.reads_ ? "@" + oracle_.reads_->label : "", number, what_,
+                     client.host().name);
 }
 
 void Oracle::Call::count(std::string_view outcome) {
@@ -59,7 +76,7 @@ void Oracle::Call::say(std::string_view event) {
 }
 
 Oracle::Oracle(OracleContext& ctx, std::string name)
-    : ctx_(ctx), name_(std::move(name)), contents_seed_(ctx.cluster.world().random().next()) {
+    : ctx_(ctx), name_(std::move(name)), contents_(ctx.cluster.world().random().next()) {
   ctx.evictions.on_eviction(name_, [this] { expect_eviction(); });
 }
 
@@ -72,46 +89,60 @@ void Oracle::expect_eviction() {
   model_.end(latest_call_);
 }
 
+void Oracle::count_as_a_rival(Call& call) {
+  rivals_[call.number] = UINT32_MAX;
+  ++rivals_in_progress_;
+  call.at_end = [this] { --rivals_in_progress_; };
+}
+
+size_t Oracle::calls_in_progress() const {
+  size_t calls = calls_in_progress_;
+  for (const KnownSnapshot& known : snapshots_)
+    calls += known.reader ? known.reader->calls_in_progress_ : 0;
+  return calls;
+}
+
 Oracle::CallPtr Oracle::begin(Client& client, TrackedHandlePtr tracked, CallNumber number,
                               std::string what) {
   latest_call_ = number;
   return std::make_shared<Call>(*this, client, std::move(tracked), number, std::move(what));
 }
 
-void Oracle::create(Client& client, CriticalWindow window, bool evictable, Duration timeout,
+void Oracle::create(Client& client, CreateOptions options, KnownSnapshot* base, Duration timeout,
                     ThenWithHandle then) {
+  const Edit creation{.kind = Kind::kCreate,
+                      .window = {options.critical_first, options.critical_last},
+                      .forkable = options.forkable,
+                      .blocks = base ? inherit(*base) : std::vector<BlockState>()};
   const CallPtr call =
-      begin(client, nullptr, model_.begin({.kind = Kind::kCreate, .window = window}), "create");
-  const CreateOptions options{
-      .critical_first = window.first, .critical_last = window.last, .evictable = evictable};
-  client.create(name_, options, timeout, [=, this](Result<HandlePtr> handle) {
+      begin(client, nullptr, model_.begin(creation),
+            (base ? fmt::format("fork of {}@{}", base->parent.name_, base->label) : "create") +
+                (options.forkable ? ", forkable" : ""));
+  call->claim = claims_.begin(call->number % 2 == 0 ? new_label(call->number) : "");
+  options.owner = call->claim.label;
+  if (base) bases_[call->number] = base;
+  const auto on_answer = [=, this, had_gone = base && base->is_gone()](Result<HandlePtr> handle) {
     call->note_answer(handle);
     if (handle) {
       require(model_.acknowledged(call->number), *call, "the name was taken");
+      check_claim(*call, claims_.won(call->claim, (*handle)->generation(), (*handle)->label()));
+      if (!options.owner.empty()) labelled_ = {call->number, ctx_.cluster.world().now() + 10s};
     } else if (!handle.is(ErrorCode::kInDoubt)) {
       require(model_.refused(call->number), *call, "it took effect all the same");
+      check_claim(*call, claims_.refused(call->claim));
     }
     if (handle.is(ErrorCode::kExists)) {
       require(model_.saw(call->number, &State::exists), *call, "the name was free");
     }
+    if (base) check_fork(*call, *base, had_gone, handle);
     adopt(*call, std::move(handle), true, then);
-  });
+  };
+  base ? client.fork(*base->value, name_, options, timeout, on_answer)
+       : client.create(name_, options, timeout, on_answer);
 }
 
 void Oracle::resume(Client& client, Duration timeout, ThenWithHandle then) {
-  const CallPtr call = begin(client, nullptr, model_.begin_read(), "resume");
-  rivals_[call->number] = UINT32_MAX;
-  client.resume(name_, timeout, [=, this](Result<HandlePtr> handle) {
-    call->note_answer(handle);
-    if (handle) {
-      rivals_[call->number] = latest_call_;
-      require(model_.resumed(call->number, looks_like(**handle)), *call,
-              "it found " + describe(**handle));
-    } else {
-      check_error(*call, handle.error());
-    }
-    adopt(*call, std::move(handle), true, then);
-  });
+  take_over(client, {}, begin(client, nullptr, model_.begin_read(), "resume"), timeout, then);
 }
 
 void Oracle::open(Client& client, bool touch, Duration timeout, ThenWithHandle then) {
@@ -120,7 +151,9 @@ void Oracle::open(Client& client, bool touch, Duration timeout, ThenWithHandle t
   client.open(name_, {.touch = touch}, timeout, [=, this](Result<HandlePtr> handle) {
     call->note_answer(handle);
     handle ? check_view(*call, **handle) : check_error(*call, handle.error());
-    if (handle && touch) ctx_.evictions.note_use(**handle, call->since);
+    if (handle)
+      check_claim(*call, claims_.saw(call->claim, (*handle)->generation(), (*handle)->label()));
+    if (handle && touch) ctx_.evictions.note_use(id_of(**handle), call->since);
     adopt(*call, std::move(handle), false, then);
   });
 }
@@ -130,10 +163,11 @@ void Oracle::adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenWi
     call.end();
     return then(handle.error());
   }
-  if (owns) ctx_.evictions.note_use(**handle, call.since);
+  if (owns) ctx_.evictions.note_use(id_of(**handle), call.since);
   auto tracked = std::make_shared<TrackedHandle>(
       TrackedHandle{&call.client, *handle, call.number, owns, call.since});
   check_listing(call, *tracked);
+  if (!owns) tracked->follower = shown_by(**handle, call);
   model_.could_see(call.number, [&](const State& state) {
     if (state.exists()) tracked->creators.insert(state.created_by);
     return false;
@@ -144,7 +178,7 @@ void Oracle::adopt(Call& call, Result<HandlePtr> handle, bool owns, const ThenWi
 
 void Oracle::remove(Client& client, Duration timeout, Then then) {
   const CallPtr call = begin(client, nullptr, model_.begin({.kind = Kind::kRemove}), "remove");
-  rivals_[call->number] = UINT32_MAX;
+  count_as_a_rival(*call);
   client.remove(name_, {}, timeout, [=, this](const Status& status) {
     call->note_answer(status);
     // Of two concurrent removals, both may report success, and one may find its own deletion done.
@@ -166,9 +200,13 @@ void Oracle::write(const TrackedHandlePtr& tracked, Edit change, Duration timeou
   const CallPtr call =
       begin(*tracked->client, tracked, model_.begin(change), sim::describe(change));
   latest_write_ = call->number;
-  writes_by_size_.emplace(change.size, call->number);
-  const auto bytes =
-      std::make_shared<Memory>(contents_of(contents_seed_, call->number, change.size));
+  has_demoted_ |= change.kind == Kind::kDemote;
+  const auto bytes = std::make_shared<std::vector<Memory>>();
+  for (const Edit& step : change.steps()) {
+    const CallNumber number = change.number_of(bytes->size(), call->number);
+    writes_by_size_.emplace(step.size, number);
+    bytes->push_back(contents_.of(number, step.size));
+  }
   const HandlePtr handle = tracked->handle.lock();
   if (!change.pipelined) tracked->failures_before_pipeline = handle->failures_reported();
   Change request = for_the_system(change, *bytes);
@@ -177,8 +215,11 @@ void Oracle::write(const TrackedHandlePtr& tracked, Edit change, Duration timeou
   handle->change(std::move(request), timeout, [=, this](const Result<uint32_t>& index) {
     call->note_answer(index);
     check_write(*call, change, *bytes, index);
-    // The buffer is the caller's again.
-    Memory().swap(*bytes);
+    if (index && change.steps().back().has_block())
+      blocks_acknowledged_at_.push_back(ctx_.cluster.world().now());
+    if (index && change.steps().back().kind == Kind::kTruncate) blocks_acknowledged_at_.clear();
+    // The buffers are the caller's again.
+    bytes->clear();
     call->end(index, then);
   });
 }
@@ -205,7 +246,9 @@ void Oracle::refresh(const TrackedHandlePtr& tracked, Duration timeout, Then the
     call->note_answer(status);
     if (status) {
       require(sees(*call, &State::exists), *call, "the handle was out of date");
-      check_view(*call, *tracked->handle.lock());
+      const HandlePtr handle = tracked->handle.lock();
+      check_view(*call, *handle);
+      check_claim(*call, claims_.saw(call->claim, handle->generation(), handle->label()));
     } else {
       check_error(*call, status.error());
     }
@@ -295,7 +338,7 @@ void Oracle::pull(const CallPtr& call, const std::shared_ptr<Streaming>& streami
 bool Oracle::was_ever_written(ByteView bytes) const {
   const auto [first, last] = writes_by_size_.equal_range(bytes.size());
   return std::any_of(first, last, [&](const auto& write) {
-    return std::ranges::equal(bytes, contents_of(contents_seed_, write.second, bytes.size()));
+    return std::ranges::equal(bytes, contents_.of(write.second, bytes.size()));
   });
 }
 

@@ -5,6 +5,8 @@
 
 namespace shardkeep::sim {
 
+inline SessionId id_of(const Handle& handle) { return SessionId{handle.log().manifest().id()}; }
+
 // The call's callback owns it. So it ends without an answer, in doubt, if the client dies.
 class Oracle::Call {
  public:
@@ -31,7 +33,9 @@ class Oracle::Call {
   TrackedHandlePtr tracked;
   const CallNumber number;
   const Duration since;
+  ClaimCheck::Ticket claim;
   bool is_a_stream = false;
+  std::function<void()> at_end;                // While the model still knows the call.
   std::map<uint32_t, Version> first_versions;  // Of an owner's stream, unless a gap hid them.
 
  private:

@@ -102,6 +102,26 @@ void draw_pipelines(Random& random, SeedConfig& config) {
   if (chance(random, 0.3)) config.shape.limits.queued_writes = 3;
 }
 
+// A commit may be many times as large as the pipeline.
+void draw_commits(Random& random, SeedConfig& config) {
+  if (!chance(random, 0.3)) return;
+  config.actions.insert(config.actions.end(), one_of(random, {3, 15, 40}), Action::kCommit);
+  if (chance(random, 0.3)) config.shape.limits.pipeline_bytes = 2 * config.max_block_bytes;
+}
+
+void draw_claims(Random& random, SeedConfig& config) {
+  if (!chance(random, 0.3)) return;
+  config.actions.insert(config.actions.end(), one_of(random, {3, 10}), Action::kClaim);
+  config.actions.insert(config.actions.end(), one_of(random, {0, 2}), Action::kRelease);
+  config.actions.insert(config.actions.end(), one_of(random, {1, 5}), Action::kFindByOwner);
+}
+
+void draw_following(Random& random, SeedConfig& config) {
+  if (!chance(random, 0.3)) return;
+  config.actions.insert(config.actions.end(), one_of(random, {2, 8}), Action::kFollow);
+  config.has_read_only_followers = chance(random, 0.5);
+}
+
 // Few seeds allow every rack to be destroyed, so half of those get the blackout and the expiry that
 // this is meant to test.
 void draw_lifetimes(Random& random, SeedConfig& config) {
@@ -199,6 +219,9 @@ SeedConfig draw_config(uint64_t seed) {
   config.shape.limits.headers_without_outline = one_of(random, {0, 0, 2, 8});
   draw_eviction(random, config);
   draw_procedure(random, config);
+  draw_commits(random, config);
+  draw_claims(random, config);
+  draw_following(random, config);
   return config;
 }
 

@@ -39,6 +39,12 @@ enum class Fault : uint8_t {
   kEtcdElection,
   kEtcdStaleCopy,
   kClientPause,
+  // Only with disks.
+  kPowerCut,  // Of any number of nodes, or of the whole site.
+  kDiskStall,
+  kFailedFlush,
+  // Only with forks. It excuses a call that times out.
+  kLateChange,  // One kind of request or transaction arrives after the horizon or a sweep.
 };
 
 enum class Action : uint8_t {
@@ -56,6 +62,16 @@ enum class Action : uint8_t {
   kRemove,
   kTurn,      // A resume, one write and a close, as a stateless worker makes them.
   kPipeline,  // Several writes of any kind at once, of which some are made to fail.
+  kCommit,    // A truncation, overwrites and appends as one write. Some are made to fail.
+  kClaim,     // A resume with a label, or several rivals with one condition, which may be wrong.
+  kRelease,
+  kFindByOwner,
+  kFollow,  // A read-only handle awaits changes, a few times in a row.
+  kSnapshot,
+  kListSnapshots,
+  kReadSnapshot,
+  kDropSnapshot,
+  kRewind,
 };
 
 // What the operator does to one node or rack after another (maintenance.h).
@@ -81,6 +97,7 @@ struct SeedConfig {
   bool etcd_is_busy = false;  // Others write to it as fast as a large cluster would.
   uint64_t link_bytes_per_s = 0;
   int64_t max_skew_ppm = 0;
+  Duration slowest_disk{};  // For a read or a commit.
 
   int rounds = 1;  // Each has faults, then healing and a convergence check.
   Duration round_length{};
@@ -103,11 +120,18 @@ struct SeedConfig {
   int actions_per_round = 0;
   uint32_t max_blocks = 0;
   uint32_t max_block_bytes = 0;
-  Duration longest_ttl{};       // Of the sessions that have one. Zero if there are none.
-  double evictable_share = 0;   // Of the workload's sessions.
-  bool longest_names = false;   // Of sessions and of blocks.
+  Duration longest_ttl{};                // Of the sessions that have one. Zero if there are none.
+  double evictable_share = 0;            // Of the workload's sessions.
+  bool longest_names = false;            // Of sessions and of blocks.
+  bool has_read_only_followers = false;  // Their clients have a node write marks back for them.
   bool largest_blocks = false;  // A few have the greatest size that is allowed, or one byte more.
-  double short_deadline_share = 0;  // The share of calls with a deadline that is too short.
+  double forkable_share = 0;    // Of the workload's sessions.
+  double forked_share = 0;      // Of those that are created while some snapshot is known.
+  double mortal_share = 0;      // Of the workload's sessions, which then have a time to live.
+  bool rivals_take_turns = false;      // No two resumes or removals of one session overlap.
+  bool has_crowds_of_readers = false;  // All clients stream one snapshot at once.
+  bool rolls_etcd_back = false;        // After the rounds (rollback.h).
+  double short_deadline_share = 0;     // The share of calls with a deadline that is too short.
 };
 
 SeedConfig draw_config(uint64_t seed);

@@ -110,6 +110,21 @@ class Survivor {
     history_.push_back(blocks_);
   }
 
+  void commit() {
+    if (failed()) return;
+    int part = 0;
+    const auto next_text = [&] { return fmt::format("commit-{}.{}", history_.size(), ++part); };
+    TextCommit commit = TextCommit::draw(random_, blocks_, next_text);
+    // A block behind a gap has no class to keep.
+    const auto is_hidden = [&](const auto& write) {
+      return !owner_->handle().log().certain_version(write.first);
+    };
+    if (std::ranges::any_of(commit.writes, is_hidden)) commit.critical = true;
+    const Future<uint32_t> committed = owner_->commit(commit);
+    require(committed.ok(), "a commit ends " + committed.outcome());
+    history_.push_back(blocks_);
+  }
+
   // Each extent keeps one new block, so only compaction can make the extents fewer.
   void work(int extents) {
     for (int extent = 0; extent < extents; ++extent) {
@@ -210,7 +225,7 @@ class Survivor {
         cluster_.network().hold(requests(wire::Request::kDrop) | requests(wire::Request::kRelease));
     takes_turns_ = false;
     for (int i = between(random_, 1, 3); i > 0; --i) {
-      write(random_.below(size() + 1), chance(random_, 0.5));
+      chance(random_, 0.3) ? commit() : write(random_.below(size() + 1), chance(random_, 0.5));
     }
     world().run_for(100ms);
     world().trace().say("FAULT every node goes back to its earlier memory");

@@ -1,5 +1,7 @@
 #include "sim/cluster/client.h"
 
+#include "core/session/forks.h"
+#include "core/session/owned.h"
 #include "core/session/sessions.h"
 
 namespace shardkeep::sim {
@@ -39,6 +41,18 @@ void Client::resume(const std::string& name, Duration timeout, Callback<HandlePt
       [&](auto end) { return resume_session(*context_, name, timeout, end, Headers::kFirstStep); });
 }
 
+void Client::claim(const std::string& name, const ResumeOptions& options, Duration timeout,
+                   Callback<HandlePtr> done) {
+  run(keeping(std::move(done)), [&](auto end) {
+    return claim_session(*context_, name, options, timeout, end, Headers::kFirstStep);
+  });
+}
+
+void Client::owned_by(const std::vector<std::string>& labels, Duration timeout,
+                      Callback<std::vector<Claim>> done) {
+  run(std::move(done), [&](auto end) { return find_owned(*context_, "", labels, timeout, end); });
+}
+
 void Client::open(const std::string& name, const OpenOptions& options, Duration timeout,
                   Callback<HandlePtr> done) {
   run(keeping(std::move(done)),
@@ -53,6 +67,27 @@ void Client::remove(const std::string& name, const RemoveOptions& /*options*/, D
 void Client::recover(const std::string& name, const RecoverOptions& /*options*/, Duration timeout,
                      Callback<Recovery> done) {
   run(std::move(done), [&](auto end) { return recover_session(*context_, name, timeout, end); });
+}
+
+void Client::fork(const Snapshot& from, const std::string& name, const CreateOptions& options,
+                  Duration timeout, Callback<HandlePtr> done) {
+  run(keeping(std::move(done)),
+      [&](auto end) { return fork_session(*context_, from, name, options, timeout, end); });
+}
+
+void Client::open_snapshot(const Snapshot& snapshot, Duration timeout, Callback<HandlePtr> done) {
+  run(keeping(std::move(done)),
+      [&](auto end) { return shardkeep::open_snapshot(*context_, snapshot, timeout, end); });
+}
+
+void Client::snapshots(const std::string& name, Duration timeout,
+                       Callback<std::vector<Snapshot>> done) {
+  run(std::move(done), [&](auto end) { return list_snapshots(*context_, name, timeout, end); });
+}
+
+void Client::drop(const Snapshot& snapshot, Duration timeout, Callback<Ok> done) {
+  run(std::move(done),
+      [&](auto end) { return delete_snapshot(*context_, snapshot, timeout, end); });
 }
 
 void Client::accept_rollback(epoch::AcceptOptions options, Callback<epoch::Acceptance> done) {

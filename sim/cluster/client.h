@@ -22,12 +22,21 @@ class Client {
   void create(const std::string& name, const CreateOptions& options, Duration timeout,
               Callback<HandlePtr> done);
   void resume(const std::string& name, Duration timeout, Callback<HandlePtr> done);
+  void claim(const std::string& name, const ResumeOptions& options, Duration timeout,
+             Callback<HandlePtr> done);
+  void owned_by(const std::vector<std::string>& labels, Duration timeout,
+                Callback<std::vector<Claim>> done);
   void open(const std::string& name, const OpenOptions& options, Duration timeout,
             Callback<HandlePtr> done);
   void remove(const std::string& name, const RemoveOptions& options, Duration timeout,
               Callback<Ok> done);
   void recover(const std::string& name, const RecoverOptions& options, Duration timeout,
                Callback<Recovery> done);
+  void fork(const Snapshot& from, const std::string& name, const CreateOptions& options,
+            Duration timeout, Callback<HandlePtr> done);
+  void open_snapshot(const Snapshot& snapshot, Duration timeout, Callback<HandlePtr> done);
+  void snapshots(const std::string& name, Duration timeout, Callback<std::vector<Snapshot>> done);
+  void drop(const Snapshot& snapshot, Duration timeout, Callback<Ok> done);
   // At its own seeds.
   void accept_rollback(epoch::AcceptOptions options, Callback<epoch::Acceptance> done);
   void close(const HandlePtr& handle);

@@ -7,6 +7,7 @@
 #include "core/membership/registrar.h"
 #include "core/store/format.h"
 #include "wire/cluster.pb.h"
+#include "wire/draft.h"
 #include "wire/packed.h"
 
 namespace shardkeep::sim {
@@ -26,10 +27,16 @@ Message unwrap(const std::string& value) {
   return message;
 }
 
+bool is_a_link(const wire::Manifest& manifest) { return manifest.extents().empty(); }
+
+std::vector<KvEntry> all_keys(const KeySpace& keys) {
+  const KvRange all{.key = "shardkeep/", .end = "shardkeep0", .keys_only = true};
+  return keys.range(all, keys.revision()).entries;
+}
+
 template <typename Message>
 std::optional<Message> find_by_suffix(const KeySpace& keys, const std::string& suffix) {
-  const KvRange all{.key = "shardkeep/", .end = "shardkeep0", .keys_only = true};
-  for (const KvEntry& entry : keys.range(all, keys.revision()).entries) {
+  for (const KvEntry& entry : all_keys(keys)) {
     if (!entry.key.ends_with(suffix)) continue;
     return unwrap<Message>(keys.range({entry.key}, keys.revision()).entries[0].value);
   }
@@ -90,6 +97,29 @@ std::optional<wire::Manifest> Cluster::manifest(const std::string& session) cons
   return find_by_suffix<wire::Manifest>(etcd_.keys(), std::string(kSessionsInKey) + session);
 }
 
+std::optional<wire::Manifest> Cluster::session(const std::string& name) const {
+  std::optional<wire::Manifest> found = manifest(name);
+  return found && is_a_link(*found) ? manifest(draft_name(name, found->heir())) : found;
+}
+
+std::vector<wire::Manifest> Cluster::sessions() const {
+  const KeySpace& keys = etcd_.keys();
+  std::vector<wire::Manifest> manifests;
+  for (const std::string& key : keys_with(kSessionsInKey))
+    manifests.push_back(
+        unwrap<wire::Manifest>(keys.range({key}, keys.revision()).entries[0].value));
+  std::erase_if(manifests, is_a_link);
+  return manifests;
+}
+
+std::vector<std::string> Cluster::keys_with(std::string_view part) const {
+  std::vector<std::string> found;
+  for (const KvEntry& entry : all_keys(etcd_.keys())) {
+    if (entry.key.find(part) != std::string::npos) found.push_back(entry.key);
+  }
+  return found;
+}
+
 std::optional<wire::Member> Cluster::member(const std::string& name) const {
   return find_by_suffix<wire::Member>(etcd_.keys(), member_key(name));
 }
@@ -110,6 +140,14 @@ void Cluster::tap_manifests(std::function<void(const wire::Manifest&)> see) {
         see(unwrap<wire::Manifest>(*write.value));
       }
     }
+  });
+}
+
+void Cluster::tap_sessions(std::function<void(const wire::Manifest&)> see) {
+  tap_manifests([see = std::move(see)](wire::Manifest manifest) {
+    if (is_a_link(manifest)) return;
+    manifest.set_name(std::string(public_name(manifest.name())));
+    see(manifest);
   });
 }
 

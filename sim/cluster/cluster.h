@@ -50,8 +50,15 @@ class Cluster {
   wire::ClusterSettings settings() const;
   std::optional<wire::Member> member(const std::string& name) const;
   std::optional<wire::Manifest> manifest(const std::string& session) const;
+  // The same, but it follows the link to a draft that has the name.
+  std::optional<wire::Manifest> session(const std::string& name) const;
+  // Every manifest but the links, with those of drafts and of retired sessions.
+  std::vector<wire::Manifest> sessions() const;
+  std::vector<std::string> keys_with(std::string_view part) const;
   // Shows every manifest as it is committed, until the run ends.
   void tap_manifests(std::function<void(const wire::Manifest&)> see);
+  // The same without the links. Each manifest has the name by which callers know it.
+  void tap_sessions(std::function<void(const wire::Manifest&)> see);
 
   // Whether all nodes that are up are ready.
   bool is_ready();

@@ -8,6 +8,20 @@ namespace {
 
 constexpr size_t kSectorBytes = 512;
 
+template <typename Map, typename Key>
+std::optional<std::string> value_in(const Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? std::nullopt : std::optional(found->second);
+}
+
+template <typename Map, typename Values>
+void put_back(Map& map, const Values& values) {
+  for (const auto& [key, value] : values) {
+    if (value) map[key] = *value;
+    if (!value) map.erase(key);
+  }
+}
+
 }  // namespace
 
 void DiskImage::read(uint64_t offset, ByteSpan into) const {
@@ -114,15 +128,19 @@ class Drive::Opened final : public Disk {
   void end(uint64_t number) { running_.extract(number).mapped().first(); }
 
   void write(double share_of_sectors, bool with_index) {
+    Undo* undo = drive_.begin_undo();
     for (const DiskPiece& piece : std::exchange(pieces_, {})) {
       std::string pages(reinterpret_cast<const char*>(piece.bytes.span.data()), piece.bytes.size());
       pages.resize((pages.size() + kDiskPageBytes - 1) / kDiskPageBytes * kDiskPageBytes);
       for (size_t at = 0; at < pages.size(); at += kSectorBytes) {
         if (share_of_sectors < 1 && !chance(drive_.random_, share_of_sectors)) continue;
-        image_.sectors[(piece.offset + at) / kSectorBytes] = pages.substr(at, kSectorBytes);
+        const uint64_t sector = (piece.offset + at) / kSectorBytes;
+        if (undo) undo->sectors.try_emplace(sector, value_in(image_.sectors, sector));
+        image_.sectors[sector] = pages.substr(at, kSectorBytes);
       }
     }
     for (auto& [key, value] : std::exchange(changes_, {})) {
+      if (undo) undo->index.try_emplace(key, value_in(image_.index, key));
       if (with_index && value) image_.index[key] = *std::move(value);
       if (with_index && !value) image_.index.erase(key);
     }
@@ -144,6 +162,36 @@ Drive::Drive(World& world, size_t bytes)
 
 std::unique_ptr<Disk> Drive::open(Process& process, std::function<void()> die) {
   return std::make_unique<Opened>(*this, process, std::move(die));
+}
+
+void Drive::set_image(DiskImage image) {
+  image_ = std::move(image);
+  cached_.clear();
+  ++exchanges_;
+}
+
+void Drive::ignore_flushes_for(Duration cached, bool only_some) {
+  cached_for_ = cached;
+  loses_only_some_ = only_some;
+  cached_.clear();
+}
+
+Drive::Undo* Drive::begin_undo() {
+  while (!cached_.empty() && cached_.front().at + cached_for_ <= world_.now()) cached_.pop_front();
+  return cached_for_ > 0s ? &cached_.emplace_back(Undo{.at = world_.now()}) : nullptr;
+}
+
+// If it goes back beyond its stamp, its node is refused, and the operator lets it start.
+void Drive::lose_power() {
+  if (!begin_undo()) return;
+  const size_t kept = loses_only_some_ ? random_.below(cached_.size()) : 0;
+  for (; cached_.size() > kept; cached_.pop_back()) {
+    if (!cached_.back().index.empty()) world_.counters().add("sim.confirmed_commits_lost");
+    put_back(image_.sectors, cached_.back().sectors);
+    put_back(image_.index, cached_.back().index);
+  }
+  cached_.clear();
+  ++exchanges_;
 }
 
 void Drive::cut_file(uint64_t bytes) {

@@ -1,7 +1,8 @@
 // A simulated machine's disk. It takes time, tears what a dying process was writing, and can stall,
-// fail, rot, or be exchanged for an old image.
+// fail, rot, ignore flushes, or be exchanged for an old image.
 #pragma once
 
+#include <deque>
 #include <memory>
 
 #include "core/disk/disk.h"
@@ -25,7 +26,14 @@ class Drive {
   std::unique_ptr<Disk> open(Process& process, std::function<void()> die);
 
   const DiskImage& image() const { return image_; }
-  void set_image(DiskImage image) { image_ = std::move(image); }  // While the node is down.
+  // While the node is down. The operator knows of it, and lets the node start with that image.
+  void set_image(DiskImage image);
+  int exchanges() const { return exchanges_; }
+
+  // It confirms commits that are only in its cache, where they stay for this long. A power cut
+  // takes all of those, or with `only_some` the later ones from any point on.
+  void ignore_flushes_for(Duration cached, bool only_some = false);
+  void lose_power();  // Once the node is down.
 
   // Reads and commits take between a tenth of this and all of it.
   void set_latency(Duration longest) { latency_ = longest; }
@@ -38,11 +46,23 @@ class Drive {
 
  private:
   class Opened;
+  // What a commit in the cache has replaced.
+  struct Undo {
+    Duration at;
+    std::map<uint64_t, std::optional<std::string>> sectors;
+    IndexChanges index;
+  };
+
+  Undo* begin_undo();  // Null if the drive is honest.
 
   World& world_;
   Random random_;
   const size_t bytes_;
   DiskImage image_;
+  int exchanges_ = 0;
+  Duration cached_for_{};
+  bool loses_only_some_ = false;
+  std::deque<Undo> cached_;
   Duration latency_ = 1ms;
   Duration commit_delay_{};
   Duration stalls_until_{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/server/last_start.h"
 #include "core/store/format.h"
 
 namespace shardkeep::sim {
@@ -31,6 +32,8 @@ Status Node::try_start(int64_t skew_ppm) {
   world_.trace().say("{} starts as {}", name(), raw(id()));
   process_ = &world_.spawn(host_->name, skew_ppm);
   etcd_members_ = etcd_.connect_to_all(*process_);
+  identity_.may_replace = is_to_replace();
+  exchanges_of_drive_ = drive_ ? drive_->exchanges() : 0;
   // Nothing more leaves the process, but its code is still running.
   const auto die = [this] {
     process_->kill();
@@ -49,6 +52,24 @@ Status Node::try_start(int64_t skew_ppm) {
   return Ok{};
 }
 
+void Node::ask_whether_it_is_forgotten() {
+  Process& process = world_.spawn(host_->name);
+  const auto members = etcd_.connect_to_all(process);
+  bool is_done = false;
+  const Pending asking = release_storage_if_forgotten(process.runtime(), pointers_to(members),
+                                                      disk_, [&] { is_done = true; });
+  world_.run_until([&] { return is_done; });
+  process.kill();
+}
+
+bool Node::has_rebooted() const {
+  return disk_.record().last_start.value_or(LastStart()).where.boot != identity_.where.boot;
+}
+
+bool Node::is_to_replace() const {
+  return identity_.may_replace || (drive_ && drive_->exchanges() != exchanges_of_drive_);
+}
+
 bool Node::is_caught_up() const {
   return is_up() && server_->ready() && server_->waiting_for().empty();
 }
@@ -56,6 +77,7 @@ bool Node::is_caught_up() const {
 void Node::crash() {
   if (!is_up()) return;
   world_.trace().say("{} ends", name());
+  identity_.may_replace &= !server_->has_registered();
   process_->kill();
   stopping_.reset();
   server_.reset();
@@ -64,19 +86,26 @@ void Node::crash() {
 void Node::stop_cleanly() {
   if (!is_up() || stopping_) return;
   world_.trace().say("{} stops cleanly", name());
+  identity_.may_replace &= !server_->has_registered();
   stopping_ = server_->stop([this] { stopping_ = process_->after(0s, [this] { crash(); }); });
 }
 
 void Node::power_off() {
   power_cut_ = world_.network().isolate({host_});
   crash();
+  if (drive_) drive_->lose_power();
   wipe();
   lose_witness();
+  ++identity_.where.boot;
+}
+
+void Node::restore_power() {
+  if (power_cut_) power_cut_->break_off();
+  power_cut_.reset();
 }
 
 void Node::power_on() {
-  if (power_cut_) power_cut_->break_off();
-  power_cut_.reset();
+  restore_power();
   start();
 }
 
@@ -95,6 +124,21 @@ void Node::change_arena() {
   other_memory_.resize(memory_.size());
   set_memory(std::exchange(other_memory_, memory_));
   std::swap(witness_, other_witness_);
+  identity_.where.place_of_arena ^= 1;
+  identity_.may_replace = true;
+}
+
+void Node::add_disk(size_t bytes) {
+  identity_.may_replace |= has_disk();
+  drive_.emplace(world_, bytes);
+  exchanges_of_drive_ = 0;
+  identity_.where.disk = "disk";
+}
+
+void Node::remove_disk() {
+  drive_.reset();
+  identity_.where.disk.clear();
+  identity_.may_replace = true;
 }
 
 void Node::change_host(const std::string& name, const std::string& rack) {
@@ -110,6 +154,7 @@ void Node::replace_identity() {
   disk_ = IdentityStore();
   if (drive_) drive_->set_image({});
   identity_.node = world_.random().id<NodeId>();
+  identity_.may_replace = true;
 }
 
 }  // namespace shardkeep::sim

@@ -25,6 +25,8 @@ class Node {
   void start(int64_t skew_ppm = 0);
   // The same, for a node that may refuse its flags.
   Status try_start(int64_t skew_ppm = 0);
+  // What `shardkeep node` does before it gives up for lack of its storage. It runs the world.
+  void ask_whether_it_is_forgotten();
   // The process dies; the memory and its witness stay.
   void crash();
   // The process ends once it has left its stop notice, or has given up on that.
@@ -32,26 +34,32 @@ class Node {
   // Callers get no answer, whereas after a crash they are refused. The memory is lost.
   void power_off();
   void power_on();
+  void restore_power();  // The same, but the process does not start.
 
   // These need a node that is down.
   void wipe();
   void set_memory(Memory memory);
   void lose_witness() { witness_ = {}; }  // As when a container is made anew around the arena.
-  void replace_identity();                // Another machine takes its name and its address.
+  // Another machine takes its name and its address. This, `change_arena`, `remove_disk` and another
+  // image on the drive are meant, so the node has `--replace` until it has registered (R23).
+  void replace_identity();
   // Changes `--arena` to a second file, or back. The other file and its witness stay as they are.
   void change_arena();
   // A new name for the host means a new address.
   void change_host(const std::string& name, const std::string& rack);
 
   // From its next run on. A disk outlives `power_off` and `wipe`.
-  void add_disk(size_t bytes) { drive_.emplace(world_, bytes); }
-  void remove_disk() { drive_.reset(); }
+  void add_disk(size_t bytes);
+  void remove_disk();
+  bool has_disk() const { return drive_.has_value(); }
   Drive& drive() { return drive_.value(); }
 
   Duration rolled_back_at() const { return rolled_back_at_; }  // By `set_memory`.
   ByteSpan memory() { return memory_; }
   Memory copy_memory() const { return memory_; }
 
+  bool has_rebooted() const;   // Since its last run.
+  bool is_to_replace() const;  // Its next run has `--replace`.
   bool is_up() const { return server_ != nullptr; }
   bool is_answering() const { return is_up() && process_->is_running() && server_->serving(); }
   // As `/readyz` would say.
@@ -70,6 +78,8 @@ class Node {
   NodeIdentity& flags() { return identity_; }
 
  private:
+  friend class MistakenStart;
+
   World& world_;
   Etcd& etcd_;
   Host* host_;
@@ -82,6 +92,7 @@ class Node {
   Memory other_memory_;
   Witness other_witness_;
   std::optional<Drive> drive_;
+  int exchanges_of_drive_ = 0;  // As of its last start.
   Process* process_ = nullptr;
   std::vector<std::unique_ptr<Kv>> etcd_members_;
   std::unique_ptr<Server> server_;

@@ -1,6 +1,7 @@
 #include "sim/cluster/script.h"
 
 #include "core/membership/member_list.h"
+#include "sim/world/random.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 
@@ -11,6 +12,39 @@ World& world_of(Client& client) { return client.process().world(); }
 Duration or_default(Timeout timeout) { return timeout ? *timeout : kScriptTimeout; }
 
 }  // namespace
+
+TextCommit TextCommit::draw(Random& random, std::vector<std::string>& blocks,
+                            const std::function<std::string()>& next_text) {
+  TextCommit commit;
+  if (chance(random, 0.5)) {
+    commit.truncate = blocks.size() - random.below(std::min<size_t>(blocks.size(), 4) + 1);
+    blocks.resize(*commit.truncate);
+  }
+  for (int i = blocks.empty() ? 0 : between(random, 0, 4); i > 0; --i) {
+    const uint32_t index = random.below(blocks.size());
+    commit.writes[index] = blocks[index] = next_text();
+  }
+  for (int i = between(random, 1, 2); i > 0; --i) {
+    commit.appends.push_back(blocks.emplace_back(next_text()));
+  }
+  return commit;
+}
+
+Change TextCommit::change() const {
+  const auto copy = std::make_shared<TextCommit>(*this);
+  copy->names.resize(appends.size());
+  Commit commit{.truncate = truncate};
+  for (const auto& [index, text] : copy->writes) {
+    commit.writes.push_back({index, std::as_bytes(std::span(text)), critical});
+  }
+  for (size_t i = 0; i < appends.size(); ++i) {
+    commit.appends.push_back(
+        {std::as_bytes(std::span(copy->appends[i])), copy->names[i], critical});
+  }
+  Change change = change_of(commit);
+  change.keep_alive = copy;
+  return change;
+}
 
 Callback<HandlePtr> ScriptedSession::adopting(Client& client,
                                               const Future<ScriptedSession>& future) {
@@ -26,9 +60,48 @@ Future<ScriptedSession> ScriptedSession::create(Client& client, const std::strin
   return future;
 }
 
-Future<ScriptedSession> ScriptedSession::resume(Client& client, const std::string& session) {
+Future<ScriptedSession> ScriptedSession::fork(Client& client, const Snapshot& from,
+                                              const std::string& session, CreateOptions options) {
   Future<ScriptedSession> future(world_of(client));
-  client.resume(session, kScriptTimeout, adopting(client, future));
+  client.fork(from, session, options, or_default(options.timeout), adopting(client, future));
+  return future;
+}
+
+Future<ScriptedSession> ScriptedSession::open_snapshot(Client& client, const Snapshot& snapshot) {
+  Future<ScriptedSession> future(world_of(client));
+  client.open_snapshot(snapshot, kScriptTimeout, adopting(client, future));
+  return future;
+}
+
+Future<std::vector<Snapshot>> ScriptedSession::snapshots(Client& client,
+                                                         const std::string& session) {
+  Future<std::vector<Snapshot>> future(world_of(client));
+  client.snapshots(session, kScriptTimeout, future.callback());
+  return future;
+}
+
+Future<Ok> ScriptedSession::drop(Client& client, const Snapshot& snapshot) {
+  Future<Ok> future(world_of(client));
+  client.drop(snapshot, kScriptTimeout, future.callback());
+  return future;
+}
+
+Future<Snapshot> ScriptedSession::snapshot(const SnapshotOptions& options) {
+  Future<Snapshot> future(world_of(*client_));
+  handle().snapshot(options, or_default(options.timeout), future.callback());
+  return future;
+}
+
+Future<uint32_t> ScriptedSession::rewind(const Snapshot& to) {
+  Future<uint32_t> future(world_of(*client_));
+  handle().rewind(to, kScriptTimeout, future.callback());
+  return future;
+}
+
+Future<ScriptedSession> ScriptedSession::resume(Client& client, const std::string& session,
+                                                const ResumeOptions& options) {
+  Future<ScriptedSession> future(world_of(client));
+  client.claim(session, options, or_default(options.timeout), adopting(client, future));
   return future;
 }
 
@@ -76,9 +149,27 @@ Future<uint32_t> ScriptedSession::change(Change::Kind kind, uint32_t index, std:
   return future;
 }
 
+Future<uint32_t> ScriptedSession::commit(const TextCommit& commit, Duration timeout) {
+  Future<uint32_t> future(world_of(client()));
+  handle().change(commit.change(), timeout, future.callback());
+  return future;
+}
+
 Future<Ok> ScriptedSession::set_ttl(std::chrono::milliseconds ttl, Duration timeout) {
   Future<Ok> future(world_of(client()));
   handle().set_ttl(ttl, timeout, future.callback());
+  return future;
+}
+
+Future<std::optional<Changes>> ScriptedSession::await_changes(Duration timeout) {
+  Future<std::optional<Changes>> future(world_of(client()));
+  handle().await_changes(timeout, future.callback());
+  return future;
+}
+
+Future<Ok> ScriptedSession::release() {
+  Future<Ok> future(world_of(client()));
+  handle().release(kScriptTimeout, future.callback());
   return future;
 }
 
@@ -169,7 +260,7 @@ std::vector<Node*> holders_of(Cluster& cluster, const wire::Extent& extent) {
 }
 
 std::vector<Node*> holders_of(Cluster& cluster, const std::string& session) {
-  return holders_of(cluster, open_extent(cluster.manifest(session).value()));
+  return holders_of(cluster, open_extent(cluster.session(session).value()));
 }
 
 std::vector<Host*> hosts_of(const std::vector<Node*>& nodes, size_t first, size_t count) {

@@ -3,6 +3,7 @@
 // leaves its call in progress.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -44,21 +45,47 @@ class Future {
   std::shared_ptr<std::optional<Result<T>>> result_ = std::make_shared<std::optional<Result<T>>>();
 };
 
+// A commit whose blocks are text.
+struct TextCommit {
+  // Draws one for a session that has these blocks, and applies it to them.
+  static TextCommit draw(Random& random, std::vector<std::string>& blocks,
+                         const std::function<std::string()>& next_text);
+  Change change() const;  // It keeps a copy of the texts.
+
+  std::optional<uint32_t> truncate = {};
+  std::map<uint32_t, std::string> writes = {};
+  std::vector<std::string> appends = {};
+  std::vector<std::string> names = {};  // Of the first appends.
+  std::optional<bool> critical = {};
+};
+
 // A handle on a session whose blocks are text.
 class ScriptedSession {
  public:
   static Future<ScriptedSession> create(Client& client, const std::string& session,
                                         CreateOptions options = {});
-  static Future<ScriptedSession> resume(Client& client, const std::string& session);
+  static Future<ScriptedSession> resume(Client& client, const std::string& session,
+                                        const ResumeOptions& options = {});
   static Future<ScriptedSession> open(Client& client, const std::string& session,
                                       OpenOptions options = {});
   static Future<Ok> remove(Client& client, const std::string& session, RemoveOptions options = {});
+  static Future<ScriptedSession> fork(Client& client, const Snapshot& from,
+                                      const std::string& session, CreateOptions options = {});
+  static Future<ScriptedSession> open_snapshot(Client& client, const Snapshot& snapshot);
+  static Future<std::vector<Snapshot>> snapshots(Client& client, const std::string& session);
+  static Future<Ok> drop(Client& client, const Snapshot& snapshot);
 
   Future<uint32_t> append(std::string text, WriteOptions options = {});
   Future<uint32_t> write(uint32_t index, std::string text, WriteOptions options = {});
   Future<uint32_t> truncate(uint32_t blocks);
   Future<uint32_t> demote(uint32_t index);
+  // The result is the session's length.
+  Future<uint32_t> commit(const TextCommit& commit, Duration timeout = kScriptTimeout);
   Future<Ok> set_ttl(std::chrono::milliseconds ttl, Duration timeout = kScriptTimeout);
+  Future<Ok> release();
+  Future<Snapshot> snapshot(const SnapshotOptions& options = {});
+  Future<uint32_t> rewind(const Snapshot& to);  // The result is the session's length.
+  Future<std::optional<Changes>> await_changes(Duration timeout = kScriptTimeout);
   Future<std::string> read(uint32_t index);
 
   // Reads every block. One that cannot be read is its error's name in brackets: "<lost>". If the

@@ -3,11 +3,16 @@
 #include <fmt/format.h>
 
 #include <list>
+#include <ranges>
 
+#include "core/placement/code.h"
 #include "core/store/storage.h"
+#include "sim/cluster/mistaken_start.h"
+#include "sim/disks/heirs.h"
 #include "sim/disks/passers_by.h"
 #include "sim/disks/user.h"
 #include "sim/world/random.h"
+#include "wire/quorum.h"
 
 namespace shardkeep::sim::disks {
 namespace {
@@ -52,6 +57,7 @@ class Run {
     for (Node& node : cluster_.nodes()) nodes_.push_back(&node);
     fragile_ = some_of(random_, nodes_, stage_.fragile_disks);
     stage_.is_mixed = life == Life::kBusy;
+    if (life == Life::kPlain && chance(random_, 0.7)) let_drives_ignore_flushes();
     if (life == Life::kBusy) {
       stage_.largest_block =
           std::min<int>(stage_.largest_block, 3000 * static_cast<int>(settings.max_k()));
@@ -63,9 +69,8 @@ class Run {
 
   RunResult run() {
     cluster_.tap_manifests([this](const wire::Manifest& manifest) {
-      if (manifest.recoveries() > 0 && !manifest.recoveries_were_exact() && !is_beyond_tolerance_) {
-        stage_.fail("wrong: a revival of " + manifest.name() + " is not exact");
-      }
+      if (manifest.recoveries() > 0 && !is_beyond_tolerance_)
+        stage_.fail("wrong: " + manifest.name() + " was recovered, which nobody has asked for");
     });
     cluster_.network().tap([this](const Packet& packet) { strike_at(packet); });
     for (int i = between(random_, 1, 4); i > 0; --i)
@@ -84,7 +89,7 @@ class Run {
       world_.run_for(1min);
       passers_by_->check_that_all_leave();
     }
-    check_that_all_revive();
+    check_that_all_grow_warm();
     if (is_sound() && chance(random_, 0.3)) lose_disks();
     if (is_sound()) check_that_all_is_freed();
     if (world_.count("disk.false_entries") + world_.count("disk.false_maps") > 0)
@@ -99,6 +104,22 @@ class Run {
 
  private:
   bool is_sound() const { return stage_.violation.empty(); }
+
+  // As many as the slack allows, of those that may lose their fragments (R18).
+  void let_drives_ignore_flushes() {
+    const wire::ClusterSettings settings = cluster_.settings();
+    const int slack =
+        Quorum{fewest_racks(settings), static_cast<int>(settings.tolerance())}.slack();
+    for (Node* node : fragile_ | std::views::take(slack)) {
+      node->drive().ignore_flushes_for(spread(random_, 10ms, 5s), /*only_some=*/true);
+      ignoring_flushes_.insert(node);
+    }
+  }
+
+  void power_off(Node& node) {
+    node.power_off();
+    if (ignoring_flushes_.contains(&node)) stage_.note_fault(node.host(), 24h);  // As for harm.
+  }
 
   void draw_latencies() {
     const Duration slowest = one_of<Duration>(random_, {1ms, 10ms, 200ms});
@@ -179,7 +200,9 @@ class Run {
     world_.trace().say("FAULT {} is taken down", node.name());
     fault();
     stage_.note_fault(node.host(), length);
+    if (chance(random_, 0.2)) mistakes_[&node] = start_by_mistake_after(length / 2, cluster_, node);
     end_after(length, [this, &node] {
+      mistakes_.erase(&node);
       down_.erase(&node);
       if (!node.is_up()) node.power_on();
       node.drive().fail_next_commit(false);  // It may have had none.
@@ -190,7 +213,7 @@ class Run {
     world_.counters().add("sim.power_cuts");
     const Duration stagger = one_of<Duration>(random_, {2ms, 1s, 20s});
     for (Node* node : nodes) {
-      take_down(*node, length + spread(random_, 1ms, stagger), [=] { node->power_off(); });
+      take_down(*node, length + spread(random_, 1ms, stagger), [=, this] { power_off(*node); });
     }
     Etcd& etcd = cluster_.etcd();
     for (int member = 0; member < etcd.size() && nodes.size() == nodes_.size(); ++member) {
@@ -253,10 +276,10 @@ class Run {
   }
 
   // With no call and no operator.
-  void check_that_all_revive() {
+  void check_that_all_grow_warm() {
     world_.run_for(1min);
     for (const User& user : users_) {
-      if (!has_a_majority(user.name())) stage_.fail("hang: " + user.name() + " is not revived");
+      if (!has_a_majority(user.name())) stage_.fail("hang: " + user.name() + " stays cold");
     }
     for (Node* node : nodes_) {
       if (!world_.run_until([node] { return node->is_caught_up(); })) {
@@ -306,7 +329,9 @@ class Run {
   std::optional<PassersBy> passers_by_;
   std::vector<Node*> nodes_;
   std::vector<Node*> fragile_;
+  std::set<Node*> ignoring_flushes_;
   std::set<Node*> down_;
+  std::map<Node*, std::shared_ptr<void>> mistakes_;
   std::map<std::string, DiskImage> images_;
   std::list<GatePtr> gates_;
   Request::BodyCase trigger_ = Request::BODY_NOT_SET;
@@ -317,11 +342,14 @@ class Run {
 }  // namespace
 
 RunResult run_seed(uint64_t seed, std::ostream* trace) {
-  RunResult plain = Run(seed, Life::kPlain, trace).run();
-  if (!plain.violation.empty() || seed % kBusyOneIn != 0) return plain;
-  RunResult busy = Run(seed, Life::kBusy, trace).run();
-  for (const auto& [name, value] : plain.counters) busy.counters[name] += value;
-  return busy;
+  RunResult all = run_heir(seed, trace);
+  for (const Life life : {Life::kPlain, Life::kBusy}) {
+    if (!all.violation.empty() || (life == Life::kBusy && seed % kBusyOneIn != 0)) break;
+    const RunResult part = Run(seed, life, trace).run();
+    all.violation = part.violation;
+    for (const auto& [name, value] : part.counters) all.counters[name] += value;
+  }
+  return all;
 }
 
 }  // namespace shardkeep::sim::disks

@@ -45,6 +45,7 @@ void User::work() {
   if (must_remove_ || (!states_.empty() && chance(random, 0.005))) return remove();
   if (states_.empty()) return create();
   if (chance(random, must_resume_ ? 0.3 : 0.05)) return observe();
+  if (claim_ && chance(random, 0.05)) return find_by_owner();
   if (must_resume_ || owner_.expired() || chance(random, 0.05)) return resume();
   if (!deposed_.expired() && chance(random, 0.3)) return use_deposed();
   if (chance(random, 0.1)) return read_all(owner_.lock(), [this](bool) { go_on(); });
@@ -61,7 +62,10 @@ void User::judge(const Error& error, const char* call) {
   if (error.code == ErrorCode::kLost || error.code == ErrorCode::kNotFound) {
     stage_.fail(fmt::format("lost: {} of {} says {}", call, name_, error.message));
   }
-  if (error.code != ErrorCode::kFenced && !stage_.excuses_a_failure(client_->host(), began_)) {
+  // Only the latest owner and readers get here, and no power cut fences those.
+  if (error.code == ErrorCode::kFenced)
+    stage_.fail(fmt::format("wrong: {} of {} says {}", call, name_, error.message));
+  if (!stage_.excuses_a_failure(client_->host(), began_)) {
     stage_.fail(
         fmt::format("hang: within the tolerance, {} of {} says {}", call, name_, error.message));
   }
@@ -79,6 +83,7 @@ void User::create() {
 }
 
 void User::remove() {
+  claim_.reset();
   client_->remove(name_, {}, kScriptTimeout, [this](const Status& removed) {
     if (!removed && !must_remove_) judge(removed.error(), "a deletion");
     must_remove_ = !removed && !removed.is(ErrorCode::kNotFound);
@@ -91,8 +96,15 @@ void User::remove() {
 
 void User::resume() {
   must_resume_ = true;
-  client_->resume(name_, kScriptTimeout, [this](const Result<HandlePtr>& handle) {
+  const std::optional<Claim> last = std::exchange(claim_, std::nullopt);
+  const auto call = claims_.begin(fmt::format("{}.{}", name_, claims_.labels_given().size()),
+                                  last ? std::optional(last->generation) : std::nullopt);
+  const ResumeOptions options{call.label, call.if_generation};
+  client_->claim(name_, options, kScriptTimeout, [this, call](const Result<HandlePtr>& handle) {
+    if (handle.is(ErrorCode::kConflict)) judge_claim("its generation has changed by itself");
     if (!handle) return judge(handle.error(), "a resume"), go_on();
+    claim_ = {name_, call.label, (*handle)->generation()};
+    judge_claim(claims_.won(call, claim_->generation, (*handle)->label()));
     if (const HandlePtr older = deposed_.lock()) client_->close(older);
     deposed_ = std::exchange(owner_, *handle);
     read_all(*handle, [this](bool has_read) {
@@ -103,10 +115,24 @@ void User::resume() {
   });
 }
 
+void User::judge_claim(const std::string& wrong) {
+  if (!wrong.empty()) stage_.fail(fmt::format("wrong: of a call on {}, {}", name_, wrong));
+}
+
+void User::find_by_owner() {
+  client_->owned_by(claims_.labels_given(), kScriptTimeout, [this](const auto& found) {
+    if (found && *found != std::vector{*claim_}) judge_claim("owned_by has not found its owner");
+    if (!found) judge(found.error(), "owned_by");
+    go_on();
+  });
+}
+
 void User::observe() {
   Client& reader = stage_.cluster.client("reader");
   reader.open(name_, {}, kScriptTimeout, [this, &reader](const Result<HandlePtr>& handle) {
     if (!handle) return judge(handle.error(), "an open"), go_on();
+    if (claim_ && claim_ != Claim{name_, (*handle)->label(), (*handle)->generation()})
+      judge_claim("its owner or its generation has changed by itself");
     read_all(*handle, [this, &reader, weak = std::weak_ptr(*handle)](bool) {
       reader.close(weak.lock());
       go_on();
@@ -122,6 +148,14 @@ void User::use_deposed() {
   });
 }
 
+std::string User::draw_text() {
+  const std::string word = fmt::format("{}.{} ", name_, ++texts_made_);
+  std::string text;
+  for (const size_t size = between(stage_.random, 1, stage_.largest_block); text.size() < size;)
+    text += word;
+  return text;
+}
+
 Change User::draw_change(Texts& state) {
   Random& random = stage_.random;
   const auto index = static_cast<uint32_t>(random.below(std::max<size_t>(state.size(), 1)));
@@ -131,10 +165,12 @@ Change User::draw_change(Texts& state) {
   }
   if (!state.empty() && chance(random, 0.05) && !stage_.is_all_critical)
     return {.kind = Change::Kind::kDemote, .index = index};
-  const std::string word = fmt::format("{}.{} ", name_, ++texts_made_);
-  const auto text = std::make_shared<std::string>();
-  for (const size_t size = between(random, 1, stage_.largest_block); text->size() < size;)
-    *text += word;
+  if (chance(random, 0.2)) {
+    TextCommit commit = TextCommit::draw(random, state, [this] { return draw_text(); });
+    commit.critical = chance(random, 0.5) || stage_.is_all_critical;
+    return commit.change();
+  }
+  const auto text = std::make_shared<std::string>(draw_text());
   const bool overwrites = !state.empty() && chance(random, 0.3);
   (overwrites ? state[index] : state.emplace_back()) = *text;
   return {.kind = overwrites ? Change::Kind::kOverwrite : Change::Kind::kAppend,
@@ -169,7 +205,7 @@ void User::write_pipeline() {
 }
 
 // The disks alone must suffice for what has just been acknowledged.
-void User::check_disks(const Log& log, const Change& change, uint32_t index) {
+void User::check_disks(const Log& log, const Change& change, uint32_t result) {
   Cluster& cluster = stage_.cluster;
   const wire::Extent& open = open_extent(log.manifest());
   const bool is_sealed = open_extent(cluster.manifest(name_).value()).position() > open.position();
@@ -177,7 +213,17 @@ void User::check_disks(const Log& log, const Change& change, uint32_t index) {
   if (!is_sealed && log.mark().has_last_run() && marks + stage_.fragile_disks < majority_of(open)) {
     stage_.fail(fmt::format("unflushed: a write of {} has its mark on {} disks", name_, marks));
   }
+  const std::span<const Change> records = change.records();
+  for (size_t i = 0; i < records.size(); ++i) {
+    const bool is_append = records[i].kind == Change::Kind::kAppend;
+    const uint32_t in_a_commit = is_append ? result - (records.size() - i) : records[i].index;
+    check_fragments(log, records[i], change.kind == Change::Kind::kCommit ? in_a_commit : result);
+  }
+}
+
+void User::check_fragments(const Log& log, const Change& change, uint32_t index) {
   if (change.data.empty()) return;
+  Cluster& cluster = stage_.cluster;
   const Version& version = *log.table().version(index);
   const wire::Code& code = find_extent(log.manifest(), version.extent)->code();
   const int fragments = slots_with_fragment(cluster, version);

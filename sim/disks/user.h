@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "sim/campaign/claim_check.h"
 #include "sim/cluster/script.h"
 
 namespace shardkeep::sim::disks {
@@ -50,10 +51,14 @@ class User {
   void remove();
   void resume();
   void observe();
+  void find_by_owner();
+  void judge_claim(const std::string& wrong);
   void write_pipeline();
   void use_deposed();
+  std::string draw_text();
   Change draw_change(Texts& state);
-  void check_disks(const Log& log, const Change& change, uint32_t index);
+  void check_disks(const Log& log, const Change& change, uint32_t result);
+  void check_fragments(const Log& log, const Change& change, uint32_t index);
   // Ends with whether it could read all blocks. The states before theirs are then ruled out.
   void read_all(const HandlePtr& handle, std::function<void(bool)> done);
 
@@ -64,6 +69,8 @@ class User {
   std::weak_ptr<Handle> deposed_;
   std::deque<Texts> states_;  // From the latest that anybody has seen on. Empty without a session.
   Duration began_{};          // The running calls.
+  ClaimCheck claims_;
+  std::optional<Claim> claim_;  // Unless a call that may change it has failed since.
   bool must_resume_ = false;
   bool must_remove_ = false;
   bool is_idle_ = false;

@@ -43,9 +43,12 @@ size_t Model::Linearization::fingerprint() const {
   return sum;
 }
 
-Model::Model() : linearizations_{with_state({}, State{})} {}
+Model::Model(const std::vector<State>& states) {
+  for (const State& state : states) linearizations_.push_back(with_state({}, state));
+}
 
 CallNumber Model::begin(Edit change) {
+  latest_call_ += change.steps().size() - 1;
   const CallNumber call = begin_read();
   changes_[call] = {std::move(change)};
   return call;
@@ -138,6 +141,8 @@ bool Model::could_see(CallNumber call, const Test& test) const {
   }
   return found;
 }
+
+bool Model::may_be(const Test& test) const { return could_see(latest_call_ + 1, test); }
 
 std::string Model::describe() const {
   std::string text;

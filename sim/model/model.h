@@ -19,7 +19,8 @@ class Model {
  public:
   using Test = std::function<bool(const State&)>;
 
-  Model();
+  // It begins in one of these states.
+  explicit Model(const std::vector<State>& states = {State{}});
 
   CallNumber begin(Edit change);
   // Begins a call that changes no block: a read, an open or a resume.
@@ -37,6 +38,8 @@ class Model {
   [[nodiscard]] bool resumed(CallNumber call, const Test& test);
 
   bool could_see(CallNumber call, const Test& test) const;
+  // The same for a call that would begin now.
+  bool may_be(const Test& test) const;
   // The number of changes in progress or in doubt. The checker's work grows exponentially with it.
   size_t unsettled() const { return changes_.size(); }
   const State& some_state() const { return linearizations_.front().now(); }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct BlockState {
   // The truncation that has made it critical, if it has not been written since. It may lack a
   // critical block's parity until that truncation's handle has said otherwise.
   CallNumber brought_back_by = 0;
+  // A forkable session wrote it. So it has a critical block's parity, whatever its class.
+  bool may_be_shared = false;
 
   bool operator==(const BlockState&) const = default;
 };
@@ -39,13 +42,23 @@ struct State {
   CallNumber last_write = 0;  // By this owner.
   CriticalWindow window;
   std::vector<BlockState> blocks;
+  bool forkable = false;
 
   bool exists() const { return created_by != 0; }
   bool operator==(const State&) const = default;
 };
 
 struct Edit {
-  enum class Kind : uint8_t { kCreate, kRemove, kAppend, kOverwrite, kTruncate, kDemote };
+  enum class Kind : uint8_t {
+    kCreate,
+    kRemove,
+    kAppend,
+    kOverwrite,
+    kTruncate,
+    kDemote,
+    kCommit,
+    kRewind
+  };
 
   Kind kind = Kind::kAppend;
   CallNumber handle = 0;
@@ -53,9 +66,20 @@ struct Edit {
   uint32_t size = 0;
   std::string name;
   std::optional<bool> critical;
-  CriticalWindow window;   // For a creation.
-  bool pipelined = false;  // It continues the pipeline of the write before it.
+  CriticalWindow window;         // For a creation.
+  bool pipelined = false;        // It continues the pipeline of the write before it.
+  std::vector<Edit> parts = {};  // Of a commit: its truncation, its overwrites and its appends.
+  bool forkable = false;         // For a creation.
+  std::vector<BlockState> blocks = {};  // Of the snapshot, for a rewind or a creation that forks.
 
+  // A commit's parts take the numbers up to that of its call, so each block has bytes of its own.
+  std::span<const Edit> steps() const {
+    return kind == Kind::kCommit ? std::span(parts) : std::span(this, 1);
+  }
+  CallNumber number_of(size_t step, CallNumber call) const {
+    return call - (steps().size() - 1 - step);
+  }
+  bool has_block() const { return kind == Kind::kAppend || kind == Kind::kOverwrite; }
   bool is_write() const { return kind != Kind::kCreate && kind != Kind::kRemove; }
 };
 

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "sim/world/random.h"
 #include "sim/world/world.h"
+#include "wire/relay.h"
 #include "wire/reply.h"
 
 namespace shardkeep::sim {
@@ -141,6 +142,7 @@ void Call::receive_payload() {
 void Call::serve() {
   if (server_memory_.size() != 0) std::ranges::copy(in_flight_, server_memory_.span.begin());
   in_flight_.clear();
+  if (needs_its_host(request_)) request_.set_from_host(std::string(host_in(from->address)));
   server_->service_for_(*from).handle(
       request_, std::exchange(server_memory_, {}),
       [self = shared_from_this()](const wire::Reply& answer, Bytes payload) {

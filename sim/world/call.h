@@ -41,7 +41,7 @@ class Call final : public Packet, public std::enable_shared_from_this<Call> {
   void hand_over();
 
   Process& caller_;
-  const wire::Request request_;
+  wire::Request request_;
   CallBuffers buffers_;
   ReplyHandler on_reply_;  // Empty once it has run, or the call is cancelled.
   wire::Reply reply_;

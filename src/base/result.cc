@@ -24,6 +24,8 @@ std::string_view name_of(ErrorCode code) {
       return "invalid";
     case ErrorCode::kDenied:
       return "denied";
+    case ErrorCode::kConflict:
+      return "conflict";
   }
   return "unknown";
 }

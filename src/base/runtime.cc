@@ -1,5 +1,7 @@
 #include "base/runtime.h"
 
+#include <bit>
+
 namespace shardkeep {
 namespace {
 
@@ -13,6 +15,13 @@ class InlineExecutor final : public Executor {
 };
 
 }  // namespace
+
+void Counters::add(std::string_view name, uint64_t amount) {
+  Shortcut& known = shortcuts_[std::bit_cast<uintptr_t>(name.data()) % shortcuts_.size()];
+  if (known.name.data() != name.data() || known.name.size() != name.size())
+    known = {name, &values_[name]};
+  *known.value += amount;
+}
 
 Executor& inline_executor() {
   static auto* const executor = new InlineExecutor;  // Exit handlers may still use it.

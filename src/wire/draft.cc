@@ -31,10 +31,13 @@ wire::Publish lapse_in(const wire::Manifest& session) {
 }
 
 bool may_be_created(const wire::Manifest& manifest) {
-  if (manifest.heir() != 0) return false;
-  if (manifest.stage() == wire::Manifest::NO_DRAFT) return !is_draft_name(manifest.name());
+  if (manifest.heir() != 0 || manifest.forkable().ByteSizeLong() > 0) return false;
+  if (manifest.stage() == wire::Manifest::NO_DRAFT)
+    return !is_draft_name(manifest.name()) && !manifest.has_forkable();
+  const bool is_named_at_once =
+      manifest.stage() == wire::Manifest::PUBLISHED && manifest.has_forkable();
   const std::string_view name = public_name(manifest.name());
-  return manifest.stage() == wire::Manifest::DRAFT && !is_draft_name(name) &&
+  return (manifest.stage() == wire::Manifest::DRAFT || is_named_at_once) && !is_draft_name(name) &&
          manifest.name() == draft_name(name, manifest.id());
 }
 

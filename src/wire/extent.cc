@@ -8,6 +8,8 @@
 #include "base/bytes.h"
 #include "shardkeep/types.h"
 #include "wire/draft.h"
+#include "wire/fork.h"
+#include "wire/ownership.h"
 
 namespace shardkeep {
 namespace {
@@ -35,9 +37,8 @@ bool has_distinct_racks(const wire::Extent& extent) {
 }
 
 bool parks_few_enough(const wire::Extent& extent) {
-  const int most = extent.mark().closed() ? kMaxParked : 0;
-  return std::ranges::all_of(extent.slots(), [&](const wire::Slot& slot) {
-    return slot.parked_size() <= most && slot.former_size() <= kMaxFormer;
+  return std::ranges::all_of(extent.slots(), [](const wire::Slot& slot) {
+    return slot.parked_size() <= kMaxParked && slot.former_size() <= kMaxFormer;
   });
 }
 
@@ -66,8 +67,25 @@ const wire::SlotRef& voters_slot_of(const wire::Request& request) {
   }
 }
 
+// A retracing may take extents from under a snapshot, so those are not checked (F7).
+bool has_well_formed_forks(const wire::Manifest& manifest) {
+  const auto is_a_moment = [](const wire::Snapshot& snapshot) {
+    return shardkeep::is_well_formed(snapshot.at().mark());
+  };
+  const auto is_a_base = [](const wire::Base& base) {
+    return !base.session().empty() && fits_session_name(base.session()) &&
+           base.blocks() <= kMaxBlocks;
+  };
+  return manifest.bases_size() <= kMaxBases && std::ranges::all_of(manifest.bases(), is_a_base) &&
+         (!manifest.has_forkable() ||
+          (shardkeep::is_well_formed(manifest.forkable().horizon().mark()) &&
+           std::ranges::all_of(manifest.forkable().snapshots(), is_a_moment)));
+}
+
 bool is_unused(const wire::Extent& extent) {
-  return !extent.has_mark() && shardkeep::is_well_formed(extent);
+  const auto parks = [](const wire::Slot& slot) { return !slot.parked().empty(); };
+  return !extent.has_mark() && std::ranges::none_of(extent.slots(), parks) &&
+         shardkeep::is_well_formed(extent);
 }
 
 }  // namespace
@@ -121,6 +139,7 @@ wire::SlotRef slot_ref(const wire::Extent& extent, int slot) {
   ref.set_slot(slot);
   ref.set_incarnation(extent.slots(slot).holder().incarnation());
   if (!extent.entered_for().empty()) ref.set_session(extent.entered_for());
+  if (extent.has_pass()) *ref.mutable_pass() = extent.pass();
   return ref;
 }
 
@@ -164,8 +183,9 @@ bool is_well_formed(const wire::Mark& mark) {
   }
   if (!mark.closed() && mark.sequel_case() != wire::Mark::SEQUEL_NOT_SET) return false;
   if (mark.has_successor() && !is_unused(mark.successor().extent())) return false;
-  return mark.blocks() <= kMaxBlocks &&
-         mark.ByteSizeLong() <= kMaxMarkBytes + (mark.has_successor() ? kMaxSuccessorBytes : 0);
+  return mark.blocks() <= kMaxBlocks && is_well_formed(mark.ownership()) &&
+         mark.ByteSizeLong() - mark.ownership().ByteSizeLong() <=
+             kMaxMarkBytes + (mark.has_successor() ? kMaxSuccessorBytes : 0);
 }
 
 bool is_well_formed(const wire::RecordHeader& header) {
@@ -195,7 +215,7 @@ bool fits_session_name(std::string_view name) {
 }
 
 bool is_well_formed(const wire::Manifest& manifest) {
-  if (is_of_a_later_format(manifest)) return false;
+  if (is_of_a_later_format(manifest) || !has_well_formed_forks(manifest)) return false;
   if (manifest.name().empty() || !fits_session_name(manifest.name())) return false;
   const wire::Extent* previous = nullptr;
   for (const auto& extent : manifest.extents()) {

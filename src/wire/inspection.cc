@@ -24,12 +24,11 @@ constexpr size_t kHeapPerByte = 8;
 // The fields of a message that are messages. Descriptors spread this over many cache lines, and a
 // node that wakes for one small request finds them all cold.
 struct Type {
-  const Type* of_field(int number) const {
-    const auto found = std::ranges::find(messages, number, &std::pair<int, const Type*>::first);
-    return found == messages.end() ? nullptr : found->second;
+  const Type* of_field(size_t number) const {
+    return number < messages.size() ? messages[number] : nullptr;
   }
 
-  std::vector<std::pair<int, const Type*>> messages;
+  std::vector<const Type*> messages;  // By the field's number.
 };
 
 class Schema {
@@ -42,7 +41,11 @@ class Schema {
     const auto [entry, is_new] = types_.try_emplace(message);
     for (int i = 0; is_new && i < message->field_count(); ++i) {
       if (const Descriptor* inner = message->field(i)->message_type()) {
-        entry->second.messages.emplace_back(message->field(i)->number(), describe(inner));
+        const auto number = static_cast<size_t>(message->field(i)->number());
+        const Type* type = describe(inner);
+        std::vector<const Type*>& messages = entry->second.messages;
+        messages.resize(std::max(messages.size(), number + 1));
+        messages[number] = type;
       }
     }
     return &entry->second;

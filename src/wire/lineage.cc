@@ -21,6 +21,7 @@ wire::Lineage lineage_in(const wire::Manifest& manifest, const wire::Code& code)
 wire::Mark abridged(wire::Mark mark) {
   mark.DiscardUnknownFields();
   mark.clear_owner();
+  mark.clear_ownership();
   mark.clear_entrance();
   mark.clear_compacting();
   mark.clear_sequel();

@@ -35,7 +35,7 @@ inline bool says_gone(const wire::Reply& reply) {
 inline bool changes_a_manifest(const wire::Request& request) {
   return request.has_prepare() || request.has_create() || request.has_seal() ||
          request.has_drop() || request.has_remove() || request.has_copy_ttl() ||
-         request.has_publish();
+         request.has_publish() || request.has_take_snapshot() || request.has_drop_snapshot();
 }
 
 }  // namespace shardkeep

@@ -57,6 +57,13 @@ struct CallBuffers {
 
 using ReplyHandler = std::function<void(wire::Reply&)>;
 
+// When calls last failed before they had left this machine, and why.
+struct LocalFailure {
+  Time at = Time::min();          // It lacked a descriptor, a port, memory or the like.
+  Time no_path_at = Time::min();  // It had no route, or its name server gave no answer.
+  std::string what;
+};
+
 class Transport {
  public:
   virtual ~Transport() = default;
@@ -81,8 +88,7 @@ class Transport {
   // When any part of any reply last came from there, even one to a call that was cancelled. It is
   // Time::min() if that is not known.
   virtual Time last_arrival(const Address& /*from*/) const { return Time::min(); }
-  // When this process last could not dial for lack of a descriptor.
-  virtual Time last_shortage() const { return Time::min(); }
+  virtual LocalFailure last_shortage() const { return {}; }
 };
 
 // Sends the reply. Call it once, now or later; it does nothing if the caller has gone.

@@ -48,6 +48,7 @@ def test_the_guides_program_runs_and_its_options_take_effect(shell, installed):
     assert subprocess.check_output([program], env=shell.env) == b"the prompt, step 1\n"
     assert subprocess.check_output([program], env=shell.env) == b"the prompt, step 1, step 1\n"
     expected = {"critical_first": 0, "critical_last": 4, "ttl": 3600, "evictable": False}
+    expected["forkable"] = False
     assert json.loads(shell.run("options", "agent-42", "--json")).items() >= expected.items()
 
 

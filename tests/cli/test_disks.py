@@ -174,7 +174,9 @@ def test_one_bad_disk_in_a_power_cut_costs_no_answer(shell, harm):
     contents = fill(shell)
     shell.power_off(cluster["nodes"])
     harm(disk_of(cluster, cluster["nodes"][0]))
-    shell.start_nodes(cluster["nodes"])
+    shell.launch(cluster["nodes"][:1], "--replace")
+    shell.launch(cluster["nodes"][1:])
+    shell.until_ready(cluster["nodes"])
     assert_all_are_there(shell, contents)
 
 
@@ -191,7 +193,7 @@ def test_an_index_that_has_lost_commits_before_its_last_counts_as_blank(shell):
     shell.stop(node, signal.SIGKILL)
     manifest = max(index.glob("MANIFEST-*"))
     os.truncate(manifest, manifest.stat().st_size - 40)
-    shell.start_nodes([node])
+    shell.start_nodes([node], "--replace")
     assert "commits are missing" in (shell.home / "others.log").read_text()
     assert shell.run("get", "s") == content + b"last"
 
@@ -203,7 +205,7 @@ def test_a_node_refuses_a_disk_that_is_not_its_own_or_does_not_fit(shell):
     theirs = ["--disk-dir", disk_of(cluster, other)]
     assert "another node has it" in shell.run(*one["command"][1:], *theirs, code=2)
     shell.stop(other)
-    assert "belongs to another node" in shell.run(*one["command"][1:], *theirs, code=2)
+    assert "belongs to another node" in shell.run(*one["command"][1:], *theirs, code=6)
     without_size = one["command"][1:-2]
     assert "needs a size" in shell.run(*without_size, *theirs, code=2)
     assert "at least 32MiB" in shell.run(*without_size, "--disk", "1MiB", code=2)

@@ -2,6 +2,7 @@ import fcntl
 import json
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -45,6 +46,44 @@ def test_a_node_goes_before_programs_that_keep_its_cores_busy_where_it_may(shell
     assert "--nice" in shell.run("node", "--rack=r", "--dir=d", ANY_ID, "--nice=-21", code=2)
 
 
+def test_a_node_gives_way_while_the_etcd_on_its_host_is_slow(shell):
+    own = os.getpriority(os.PRIO_PROCESS, 0)
+    allowed = int(subprocess.check_output(["nice", "-n", "-10", "nice"]))
+    if own != 0 or allowed == 0:
+        pytest.skip("a node cannot go first here")
+    cluster = shell.up_small()
+    node, core = cluster["nodes"][0]["pid"], {min(os.sched_getaffinity(0))}
+    os.sched_setaffinity(node, core)
+    spinner = shell.start_other("sh", "-c", "while :; do :; done")
+    os.sched_setaffinity(spinner.pid, core)
+    shell.until(lambda: os.getpriority(os.PRIO_PROCESS, node) == allowed)
+    for member in cluster["etcd"]:
+        os.kill(member["pid"], signal.SIGSTOP)
+    try:
+        shell.until(lambda: os.getpriority(os.PRIO_PROCESS, node) == 0)
+    finally:
+        for member in cluster["etcd"]:
+            os.kill(member["pid"], signal.SIGCONT)
+    shell.until(lambda: os.getpriority(os.PRIO_PROCESS, node) == allowed)
+
+
+def test_a_node_goes_first_only_while_its_host_has_few_nodes_for_each_core(shell):
+    allowed = int(subprocess.check_output(["nice", "-n", "-10", "nice"]))
+    if os.getpriority(os.PRIO_PROCESS, 0) != 0 or allowed == 0:
+        pytest.skip("a node cannot go first here")
+    nodes = shell.up("--racks", 4, "--tolerance", 1)["nodes"]
+    node, core = nodes[0]["pid"], {min(os.sched_getaffinity(0))}
+    os.sched_setaffinity(node, core)
+    spinner = shell.start_other("sh", "-c", "while :; do :; done")
+    os.sched_setaffinity(spinner.pid, core)
+    os.kill(nodes[3]["pid"], signal.SIGSTOP)
+    try:
+        shell.until(lambda: os.getpriority(os.PRIO_PROCESS, node) == allowed)
+    finally:
+        os.kill(nodes[3]["pid"], signal.SIGCONT)
+    shell.until(lambda: os.getpriority(os.PRIO_PROCESS, node) == 0)
+
+
 def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell):
     node = shell.up_small()["nodes"][0]
     shell.stop(node)
@@ -54,7 +93,7 @@ def test_an_arena_that_does_not_fit_the_node_is_refused_and_left_untouched(shell
 
     assert "--memory 16777216" in shell.run(*changed(node, memory="8MiB"), code=2)
     assert "cluster" in shell.run(*changed(node, cluster="another"), code=2)
-    assert "node" in shell.run(*changed(node, dir="another"), code=2)
+    assert "another node" in shell.run(*changed(node, dir="another"), code=6)
     arena.chmod(0o644)
     assert "mode 600" in shell.run(*changed(node), code=10)
     arena.chmod(0o600)
@@ -95,7 +134,7 @@ def test_a_node_refuses_another_name_rack_or_cluster_and_says_how_to_go_on(shell
 
     shutil.rmtree(folder)
     arena.unlink(missing_ok=True)
-    shell.start(*changed(node, rack="other"))
+    shell.start(*changed(node, rack="other"), "--replace")
     shell.until(lambda: any(n["rack"] == "other" for n in shell.status()["nodes"]))
 
 
@@ -144,8 +183,8 @@ def test_a_node_from_a_config_file_joins_and_keeps_its_incarnation_over_a_clean_
             etcd = ["{cluster["etcd"][0]["address"]}"]"""
     )
     lives = []
-    for _ in range(2):
-        node = shell.start("node", "--config", "node.toml", "--rack", "from-the-flag")
+    for word in (["--replace"], []):
+        node = shell.start("node", "--config", "node.toml", "--rack", "from-the-flag", *word)
         shell.until(lambda: shell.status()["nodes_up"] == 3)
         lives.append(shell.status()["nodes"][0])
         node.terminate()

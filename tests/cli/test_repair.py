@@ -3,8 +3,10 @@
 import contextlib
 import os
 import re
+import resource
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 BLOCKS = 12
@@ -136,6 +138,16 @@ def test_a_node_does_not_stop_to_grow_its_table_of_descriptors(shell):
             callers.enter_context(socket.create_connection((host, port))).sendall(b"\0")
         shell.until(lambda: len(os.listdir(f"/proc/{node['pid']}/fd")) > 300)
         assert size in of_process(node, "status")
+
+
+def test_a_client_does_not_stop_to_grow_its_table_of_descriptors(shell):
+    """It would when a failure makes it dial, and its reads would wait for 30 ms."""
+    shell.up_small()
+    connections = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 4, 4096)
+    client = {"pid": shell.start("put", "s", "-", stdin=subprocess.PIPE).pid}
+    shell.until(
+        lambda: int(re.search(r"FDSize:(.*)", of_process(client, "status"))[1]) > connections
+    )
 
 
 def test_a_node_does_not_stop_to_clear_a_huge_page_for_a_block_that_it_rebuilds(shell):

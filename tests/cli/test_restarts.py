@@ -174,7 +174,7 @@ def test_a_node_that_cannot_see_anothers_arena_leaves_its_witness_alone(shell):
         pytest.skip("making a mount namespace needs root")
     first, second, _ = shell.up_small()["nodes"]
     shell.stop_all([first, second], signal.SIGKILL)
-    contained = shell.start_other(*hide, *second["command"])
+    contained = shell.start_other(*hide, *second["command"], "--replace")
     shell.until(lambda: shell.fetch(second["http"], "/healthz")[0] == 200)
     # Its own arena goes with the namespace, where no other node can tell.
     contained.kill()

@@ -73,7 +73,7 @@ TEST_F(Cancel, ClosingAClientEndsItsCallsAndHandles) {
   client.open_async("s", {}, opened.callback()).cancel();
   EXPECT_THAT(opened.get(), FailsWith(ErrorCode::kUnavailable));
   client.close();
-  EXPECT_THAT(removed.get(), FailsWith(ErrorCode::kInDoubt));
+  EXPECT_THAT(removed.get(), FailsWith(ErrorCode::kUnavailable));  // It has only asked.
   EXPECT_THAT(resumed.get(), FailsWith(ErrorCode::kUnavailable));
   EXPECT_THAT(refreshed.get(), FailsWith(ErrorCode::kUnavailable));
 

@@ -4,6 +4,7 @@
 #include <future>
 #include <thread>
 
+#include "core/server/tuning.h"
 #include "tests/cluster/fixture.h"
 #include "tests/cluster/writer.h"
 
@@ -30,17 +31,21 @@ class Memory : public ClusterTest {
     return used_bytes(now) + now.index_bytes();
   }
   // An empty node has one entry, for what it knows of the catalog. That entry moves when it
-  // changes, and may leave a hole in the index of free space.
+  // changes, and may leave a hole in the index of free space. It grows as the node stores its
+  // landmarks, so until then a second entry could hide in the bound, and the nodes are asked again.
   void expect_all_comes_back() {
-    constexpr uint64_t kEntryBytes = 48;  // Any two entries take more.
+    constexpr uint64_t kEntryBytes = 96;  // With both landmarks.
     constexpr uint64_t kHoleBytes = 144;
     const auto is_empty = [&](const ClusterReport::Node& node) {
       const wire::MemoryUse& memory = node.report.memory();
-      return node.state == "up" && memory.holdings() == 0 && memory.fragment_bytes() == 0 &&
-             memory.header_bytes() <= kEntryBytes && memory.index_bytes() <= kHoleBytes;
+      return node.state == "up" && memory.holdings() == 0 && memory.headers() == 0 &&
+             memory.fragment_bytes() == 0 && memory.header_bytes() <= kEntryBytes &&
+             memory.index_bytes() <= kHoleBytes;
     };
-    EXPECT_TRUE(eventually([&] { return std::ranges::all_of(cluster->report().nodes, is_empty); }))
-        << use().DebugString();
+    const auto are_empty = [&] { return std::ranges::all_of(cluster->report().nodes, is_empty); };
+    ASSERT_TRUE(eventually(are_empty)) << use().DebugString();
+    std::this_thread::sleep_for(kLeastLandmarkPeriod + 3s);
+    EXPECT_TRUE(eventually(are_empty)) << use().DebugString();
   }
 };
 

@@ -115,7 +115,7 @@ def test_every_counter_of_the_reference_is_counted():
 
 
 def test_the_reference_has_every_error_with_its_names_and_its_exit_code():
-    exit_codes = re.findall(r"case ErrorCode::k(\w+):\s+return (\d+);", code(ROOT / "src"))
+    exit_codes = re.findall(r"case ErrorCode::k(\w+):\s+return (\d+);", code(ROOT / "src/app/cli"))
     python = (ROOT / "python/shardkeep/_errors.py").read_text()
     header = (ROOT / "include/shardkeep/result.h").read_text()
     expected = {
@@ -144,3 +144,7 @@ def test_the_examples_of_the_guide_to_cpp_compile():
     assert blocks
     command = ["g++", "-std=c++20", "-Wall", "-Werror", "-fsyntax-only", "-xc++", "-"]
     subprocess.run([*command, f"-I{ROOT}/include"], input="".join(blocks), text=True, check=True)
+
+
+def test_the_journals_indexes_list_every_entry():
+    subprocess.run([ROOT / "tools/journal-index", "--check"], check=True)

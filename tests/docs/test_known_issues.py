@@ -1,4 +1,4 @@
-"""The README's known issues are the bugs that tests are marked with. See tests/bugs/README.md."""
+"""The known issues are the bugs that tests are marked with. See tests/bugs/README.md."""
 
 import re
 from fnmatch import fnmatchcase
@@ -22,8 +22,8 @@ def marked_tests():
 
 def known_issues():
     """The id and the text of each line."""
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    return re.findall(r"^- \W*(\w+)(.*)", section, re.MULTILINE)
+    page = (ROOT / "docs/known-issues.md").read_text()
+    return re.findall(r"^- \W*(\w+)(.*)", page, re.MULTILINE)
 
 
 def test_each_bug_that_a_test_is_marked_with_has_one_line_and_no_other_has():

@@ -1,6 +1,7 @@
 """What the network's faults do to packets. Each check runs in a child, which it takes elsewhere."""
 
 import contextlib
+import json
 import os
 import socket
 import subprocess
@@ -9,6 +10,9 @@ import sys
 import pytest
 from fabrics import fabric_test
 from probes import transfer_s
+
+from lab.backends.cluster import NODE_PORT
+from lab.backends.processes import run_tool
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="network namespaces need root")
 in_a_fabric = fabric_test(racks=2, link="80Mbit", rack_uplink="120Mbit")
@@ -37,6 +41,40 @@ def test_links_and_uplinks_carry_no_more_than_their_rate_each_way(fabric, a, b, 
     assert transfer_s(fabric, [(a, c), (b, d)], size) > 2 * size / 15e6
     fabric.slow_down(a, rate=1e6)
     assert transfer_s(fabric, [(b, a)], size // 10) > size / 10 / 1e6
+
+
+def bucket_of(device):
+    return json.loads(run_tool("tc", "-json", "-statistics", "qdisc", "show", "dev", device))[0]
+
+
+@fabric_test(racks=2, link="25Gbit")
+def test_a_fast_links_bucket_makes_up_for_a_timer_that_is_half_a_millisecond_late(fabric, a, *_):
+    with fabric.inside(a):
+        outgoing = bucket_of("eth0")
+    for bucket in (outgoing, bucket_of(f"h{a.index}")):
+        assert 0.0005 < (bucket["options"]["burst"] - 65536) / (25e9 / 8) < 0.0006
+
+
+def link_bytes_of_a_call_to_itself(fabric, host, port, size):
+    """Sends `size` bytes each way, and gives what the switch has sent to the host meanwhile."""
+    before = bucket_of(f"h{host.index}")["bytes"]
+    address = fabric.ip(host), port
+    with fabric.inside(host), socket.create_server(address) as listener:
+        near, far = socket.create_connection(address, timeout=60), listener.accept()[0]
+    with near, far:
+        for sender, receiver in [(near, far), (far, near)] * (size // 1000):
+            sender.sendall(bytes(1000))
+            assert len(receiver.recv(1000, socket.MSG_WAITALL)) == 1000
+    return bucket_of(f"h{host.index}")["bytes"] - before
+
+
+@in_a_fabric
+def test_a_host_reaches_its_own_node_over_its_link_and_its_other_ports_directly(fabric, a, *_):
+    size = 100_000
+    assert link_bytes_of_a_call_to_itself(fabric, a, NODE_PORT + 10, size) < size / 10
+    assert link_bytes_of_a_call_to_itself(fabric, a, NODE_PORT, size) > 2 * size
+    fabric.reboot(a)
+    assert link_bytes_of_a_call_to_itself(fabric, a, NODE_PORT, size) > 2 * size
 
 
 @in_a_fabric

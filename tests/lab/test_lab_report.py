@@ -281,3 +281,50 @@ def test_losses_are_those_of_the_read_back_and_unknown_without_one(tmp_path):
 def test_a_bound_on_a_figure_that_does_not_exist_is_an_error(script):
     with pytest.raises(LabError, match="no figure 'ratios.resume'"):
         expectations.judge({"ratios.resume": {"max": 1}}, script.figures())
+
+
+def test_each_phase_of_the_resumes_has_its_percentiles(script):
+    for n in range(1, 21):
+        script.resume(n % 4, at_s=n, critical_ms=10 * n, append_ms=150)
+    phases = script.figures()["resume_phases_ms"]
+    assert phases["critical"] == {"n": 20, "p50": 100, "p90": 180, "p99": 200, "max": 200}
+    assert (phases["returned"]["max"], phases["appended"]["p90"]) == (0, 150)
+    assert (phases["ready"]["p50"], phases["ready"]["p90"]) == (150, 180)
+
+
+def test_resumes_are_held_to_their_own_replay_and_later_storms_are_left_out(script):
+    script.resume(0, at_s=10, critical_ms=300, append_ms=10, all_ms=900)
+    script.resume(1, at_s=10, critical_ms=200, append_ms=10, all_ms=800)
+    script.resume(2, at_s=20, critical_ms=5000, append_ms=10, all_ms=9000)
+    assert script.figures()["ratios"]["resume_over_bare"] is None
+    script.run_dir.note("replay", process="resume-0-10", critical_s=0.15, all_s=0.6)
+    script.run_dir.note("replay", process="resume-1-10", critical_s=0.05, all_s=0.5)
+    figures = script.figures()
+    expected = {"resume_over_bare": 2, "resume_p50_over_bare": 4, "resume_all_over_bare": 1.5}
+    assert figures["groups"]["g"]["ratios"] == expected
+    assert figures["ratios"].items() >= expected.items()
+    assert figures["resume_bare_ms"] == {"n": 2, "p50": 50, "p99": 150, "max": 150}
+
+
+def test_the_cores_time_in_a_storm_is_split_by_role_and_ends_with_the_last_resume(script):
+    script.resume(0, at_s=10, critical_ms=50, append_ms=10)
+    script.resume(1, at_s=10, critical_ms=150, append_ms=10)
+    script.call("resume-1-10", "stream", 10, 100, {"for": None}, [{"content": "x"}])
+    assert script.figures()["storm_cpu"]["until_last"]["busy"] is None
+    cores = {"resume-0-10": 0.2, "resume-1-10": 0.4, "resume-9": 0.1, "host-2": 0.1}
+    cores |= {"node-r0n0": 1, "node-r1n0": 0.5, "etcd-0": 0.3, "sampler": 0.4}
+    for time_s in (9.9, 10, 10.1, 10.2, 10.3):
+        so_far = ns(time_s)
+        machine = {"idle": so_far, "iowait": 0, "softirq": so_far / 2, "steal": 0}
+        times = {name: [share * so_far, 2 * share * so_far] for name, share in cores.items()}
+        keys = {"until": so_far, "cores": 4, "machine": machine, "processes": times}
+        script.run_dir.note("cores", t=so_far, **keys)
+    figures = script.figures()
+    usage = figures["storm_cpu"]["until_last"]
+    assert (usage["span_ms"], usage["busy"]) == pytest.approx((150, 0.75))
+    expected_ms = {"resuming": 45, "other_clients": 15, "nodes": 112.5, "etcd": 22.5}
+    for role, cpu_ms in (expected_ms | {"lab": 30, "softirq": 37.5}).items():
+        assert usage[role]["cpu_ms_per_resume"] == pytest.approx(cpu_ms)
+    assert list(usage["nodes"].values()) == pytest.approx([112.5, 225, 0.225 * 2**30 / MB, 1])
+    own = [row[key] for row in figures["resumes"] for key in ("cpu_ms", "core_wait_ms")]
+    assert own == pytest.approx([10, 20, 60, 120])

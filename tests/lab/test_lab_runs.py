@@ -36,13 +36,27 @@ def test_sessions_resume_through_a_storm(tmp_path):
     assert report["blocks_degraded_at_end"] == 0
     assert report["groups"]["moving"]["resume_ms"]["n"] == 6
     assert report["resume_ms"]["max"] is not None
+    assert report["resume_bare_ms"]["n"] == report["resume_ms"]["n"]
+    sampled = RunDir(tmp_path / "run").notes("cores")[-1]["processes"]
+    assert all(sampled[resume["process"]][0] > 0 for resume in report["resumes"])
     assert report["client_counters"]["owner.fenced"] > 0
     assert report["repair"]["bytes_failed"] > 0
     assert_the_ledger_agrees_with_the_first_look(tmp_path / "run")
 
 
+def test_what_standbys_hold_passes_for_what_a_resume_would_read(tmp_path):
+    report = run("standby.toml", tmp_path, "--quick")
+    assert report["resume_ms"]["n"] == 2 and report["crashes"] == {}
+    assert report["client_counters"]["call.await_changes.count"] > 0
+
+
 def test_owners_are_closed_in_the_middle_of_their_writes(tmp_path):
     assert run("handover.toml", tmp_path, "--quick")["crashes"] == {}
+
+
+@needs_root
+def test_sessions_resume_on_hosts_whose_power_has_just_returned(tmp_path):
+    assert run("returning-hosts.toml", tmp_path, "--quick")["crashes"] == {}
 
 
 def test_nothing_is_lost_as_nodes_come_back_in_every_state(tmp_path):

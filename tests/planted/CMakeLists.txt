@@ -28,9 +28,9 @@ function(substitute program name file old new)
   target_sources(${program} PRIVATE ${bug}.cc)
 endfunction()
 
-# `catcher` is "campaign", for its first 2,000 seeds, "histories", "disks" or "rollbacks", for the first 400,
+# `catcher` is "campaign", for its first 2,000 seeds, "histories", "disks", "heirs" or "rollbacks", for the first 400,
 # or the name of a scenario.
-# It may also be "wear", for the first 1,000.
+# It may also be "wear", or "with:" and features that every seed must draw, for the first 1,000.
 # A sixth argument is the text of an assertion that must stop that scenario.
 function(plant name catcher file old new)
   set(program planted-${name})
@@ -54,9 +54,14 @@ function(plant name catcher file old new)
     target_link_libraries(${program} PRIVATE planted_campaign)
     add_test(NAME Planted.${name} COMMAND ${program} --wear --seeds 1000 --max-failures 1)
     set(caught "seed [0-9]+ fails")
-  elseif(catcher STREQUAL disks OR catcher STREQUAL rollbacks)
+  elseif(catcher MATCHES "^(disks|heirs|rollbacks)$")
     target_link_libraries(${program} PRIVATE planted_campaign)
     add_test(NAME Planted.${name} COMMAND ${program} --${catcher} --seeds 400 --max-failures 1)
+    set(caught "seed [0-9]+ fails")
+  elseif(catcher MATCHES "^with:(.*)$")
+    target_link_libraries(${program} PRIVATE planted_campaign)
+    add_test(NAME Planted.${name} COMMAND ${program} --with ${CMAKE_MATCH_1} --without duels
+      --seeds 1000 --max-failures 1)
     set(caught "seed [0-9]+ fails")
   elseif(ARGN)
     target_link_libraries(${program} PRIVATE planted_scenarios)
@@ -67,7 +72,7 @@ function(plant name catcher file old new)
   else()
     target_link_libraries(${program} PRIVATE planted_scenarios)
     add_test(NAME Planted.${name} COMMAND ${program} --gtest_filter=*.${catcher})
-    set(caught "FAILED  . [A-Za-z]+.${catcher}")
+    set(caught "FAILED  . [A-Za-z/]+.${catcher}")
   endif()
   set_tests_properties(Planted.${name} PROPERTIES
     PASS_REGULAR_EXPRESSION ${caught} FIXTURES_REQUIRED planted LABELS planted)

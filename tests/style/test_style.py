@@ -10,11 +10,11 @@ LAYERS = [
     {"base"},
     {"coding", "wire"},
     {"core/flow", "core/store"},
-    {"core/catalog", "core/disk"},
+    {"core/catalog", "core/disk", "core/paxos"},
     {"core/membership"},
     {"core/manifests"},
-    {"core/paxos", "core/stripe", "core/placement"},
-    {"core/session", "core/holder", "core/gateway"},
+    {"core/stripe", "core/placement"},
+    {"core/session", "core/holder", "core/gateway", "core/relay"},
     {"core/repair", "core/epoch"},
     {"core/server"},
     {"io/file"},
@@ -22,6 +22,7 @@ LAYERS = [
     {"io/net"},
     {"io/access", "io/etcd", "io/monitor", "io/drive"},
     {"app/client", "app/daemon"},
+    {"app/serve"},
     {"app/cli"},
 ]
 LEVEL = {folder: level for level, line in enumerate(LAYERS) for folder in line}
@@ -29,33 +30,34 @@ LEVEL = {folder: level for level, line in enumerate(LAYERS) for folder in line}
 # The two largest folders have parts. Each is listed with the headers that others may include, from
 # the bottom up. A part includes only earlier ones, and the folder's own files may include any.
 PARTS = {
-    "core/session/records": {"block_class", "table", "log", "log_cache"},
-    "core/session/context": {"context", "catalog_client", "coalescer", "seed_poll"},
+    "core/session/records": {"block_class", "table", "log", "log_cache", "inheritance"},
+    "core/session/context": {"context", "catalog_client", "coalescer", "seed_poll", "doubt"},
     "core/session/log": {
         "log_end",
         "successor",
         "catch_up",
+        "keep_alive",
         "listing_steps",
-        "revival",
-        "witnesses",
     },
-    "core/session/read": {"reader", "stream", "batch_read", "wholeness"},
+    "core/session/read": {"reader", "stream", "batch_read", "wholeness", "hold"},
     "core/session/write": {"writer", "change", "compactor", "outbox", "ttl_setter"},
+    "core/session/follow": {"follower"},
+    "core/session/fork": {"snapshot_taker", "snapshot_lookup"},
     "core/repair/context": {
         *("repair_context", "stewardship", "steps", "time_to_live", "questions"),
         "manifest_doubts",
     },
     "core/repair/detect": {
         *("bulk_notes", "damage_reporter", "handicap", "loss_notes", "orphan_sweeper", "scrubber"),
-        *("total_loss", "link_check", "stand_in"),
+        *("total_loss", "link_check", "retired_recovery"),
     },
     "core/repair/scan": {"block_table", "log_summary", "extent_state", "slot_zones"},
     "core/repair/plan": {"guests", "repair_plan", "slot_assignment", "task_list"},
     "core/repair/rebuild": {
         *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones", "helpers"),
-        *("clearance", "notices", "untold"),
+        *("clearance", "notices"),
     },
-    "core/repair/steward": {"steward", "safety", "readiness"},
+    "core/repair/steward": {"steward", "safety", "readiness", "stand_in"},
     "core/repair/eviction": {"evictor", "draft_sweeper"},
 }
 

@@ -29,7 +29,7 @@ class Loopback:
     def inside(self, host):
         return contextlib.nullcontext()
 
-    def check(self):
+    def check(self) -> None:
         pass
 
     def close(self):

@@ -101,15 +101,15 @@ def _merge_samples(parts, merged):
     latest, totals = {}, collections.Counter()
     for tick, entries in ticks.items():
         for sample, part in entries:
-            for key in ("rebuilt", "moved"):  # They begin anew when a machine does.
-                totals[key] += max(0, (sample[key] or 0) - (latest.get(part, {}).get(key) or 0))
+            for key in ("rebuilt", "moved", "rolled"):  # They begin anew when a machine does.
+                totals[key] += max(0, (sample.get(key) or 0) - (latest.get(part, {}).get(key) or 0))
             latest[part] = sample
         merged.note(
             "samples",
             t=tick * _SAMPLE_GAP_NS,
             memory_bytes=sum(sample["memory_bytes"] for sample in latest.values()),
             overhead_bytes=max(sample["overhead_bytes"] for sample in latest.values()),
-            **{key: totals[key] or None for key in ("rebuilt", "moved")},
+            **{key: totals[key] or None for key in ("rebuilt", "moved", "rolled")},
         )
 
 

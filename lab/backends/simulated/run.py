@@ -243,6 +243,9 @@ class _Simulation:
         if (rebuilt or 0) + (moved or 0) > self._repair_bytes:
             self._repair_bytes, self._repair_seen_s = (rebuilt or 0) + (moved or 0), to_s
         keys = {key: sample[key] for key in ("t", "memory_bytes", "live_bytes", "counters")}
+        keys["rolled"] = sample["counters"].get("repair.rolls_for_votes", 0)
+        if last and keys["rolled"] > last["counters"].get("repair.rolls_for_votes", 0):
+            self._repair_seen_s = to_s
         self._run_dir.note("samples", **keys, overhead_bytes=None, rebuilt=rebuilt, moved=moved)
         return sample
 

@@ -2,6 +2,6 @@ apiVersion: v2
 name: shardkeep
 description: One shardkeep node on each machine. docs/operating/containers.md is the guide.
 type: application
-version: 0.3.0
-appVersion: 0.3.0
+version: 0.4.0
+appVersion: 0.4.0
 kubeVersion: ">=1.25.0-0"

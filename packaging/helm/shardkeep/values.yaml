@@ -32,7 +32,7 @@ tolerance: 3
 memoryMiB: 1024
 # What each node keeps on disk under hostDir, so that sessions outlive a power cut. The arena is then
 # a cache. It is off because it takes that space at once, and makes a write wait for two flushes. Set
-# it wherever sessions are worth more than that (journal/disks.md).
+# it wherever sessions are worth more than that (journal/decisions/disks/disks.md).
 diskGiB: 0
 # A pod requests this much on top of the arena. It has no limit, because killing the node would not
 # free the arena.
@@ -47,7 +47,7 @@ tls:
 # Run without TLS. Whoever reaches a node may then read and delete every session.
 # That is why it is off. It saves the certificates and the cost of TLS, which made the p99 of
 # resumes in storm-fast 1.18 to 1.40 times as long at dca1112. Turn it on only in a network where
-# everybody is trusted (journal/security.md and journal/performance-runs.md).
+# everybody is trusted (journal/decisions/tenants/security.md and journal/runs/performance-runs.md).
 allowInsecure: false
 
 # On the machine's own address. A second release on the same machines needs other ports.
@@ -57,18 +57,20 @@ httpPort: 7701
 # The node's id is kept on each machine, in a subfolder named after the namespace and the release.
 hostDir: /var/lib/shardkeep-pods
 
-# Further flags of `shardkeep node`, such as --log-level=debug.
+# Further flags of `shardkeep node`, such as --log-level=debug, or --replace where machines are
+# reinstalled under their old names with nobody to run `shardkeep forget`.
 extraArgs: []
 
 nodeSelector: {}
 tolerations: []
-# Give nodes a priority above that of their clients, so that they are not preempted.
+# Nodes need a priority above that of all other work on their machines, or that takes their place.
+# If this is empty, the chart makes a class of 1,000,000.
 priorityClassName: ""
 podAnnotations: {}
 
 # For the Prometheus Operator. It scrapes every node as the job "shardkeep".
 # It is off because the chart would not install without that operator. Turn it on if you have it.
-# The gain was not measured (journal/packaging.md).
+# The gain was not measured (journal/decisions/operating/packaging.md).
 podMonitor:
   enabled: false
   labels: {}

@@ -9,5 +9,16 @@ from ._branch import Chunk, Key
 from ._fingerprint import fingerprint
 from ._space import ChunkStore, Space
 from ._store import Finished, KvStore, Lookup
+from ._users import erase
 
-__all__ = ["Chunk", "ChunkStore", "Finished", "Key", "KvStore", "Lookup", "Space", "fingerprint"]
+__all__ = [
+    "Chunk",
+    "ChunkStore",
+    "Finished",
+    "Key",
+    "KvStore",
+    "Lookup",
+    "Space",
+    "erase",
+    "fingerprint",
+]

@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import fnmatch
 import hashlib
 import json
 import os
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -17,6 +19,12 @@ _THREADS = 16
 _WEIGHTS = {".safetensors", ".bin", ".pt", ".pth"}
 # A checkpoint has these beside its weights, with the same endings.
 _OF_A_TRAINER = ("training_args", "optimizer", "scheduler", "scaler", "rng_state")
+# What tools note in each copy of a model, and the histories and snapshots that they keep there.
+_OF_TOOLS = """
+    __pycache__ .cache .huggingface .locks .eval_results .git* .hg .svn .dvc .ipynb_checkpoints
+    .idea .vscode .*_cache .venv .DS_Store ._* .nfs* .Trash* .snap* .zfs ..*
+"""
+_IS_OF_A_TOOL = re.compile("|".join(map(fnmatch.translate, _OF_TOOLS.split())))
 
 
 @needing_descriptors()
@@ -27,7 +35,15 @@ def fingerprint(model: str, revision: str | None, layout: Mapping[str, object]) 
     must stand for those: an engine that streams them from an object store keeps only the small
     files in its folder. `layout` has the engine's own facts, such as its version and data types.
     """
-    contents = digests_of(model) if os.path.isdir(model) else {}
+    return fingerprint_of(
+        model, revision, digests_of(model) if os.path.isdir(model) else {}, layout
+    )
+
+
+def fingerprint_of(
+    model: str, revision: str | None, contents: Mapping[str, str], layout: Mapping[str, object]
+) -> str:
+    """`contents` has the digests of the model's files, if it is a folder."""
     if not revision and not _has_weights(name for name in contents if os.sep not in name):
         raise Invalid(
             f"the model {model!r} is not a folder with weights, so they cannot be identified: set "
@@ -61,7 +77,7 @@ def _below(folder: Path, above: tuple[Path, ...]) -> Iterator[Path]:
     """It leaves out what the engine may not read either, and what tools note in each copy."""
     way = (*above, folder.resolve())
     for entry in folder.iterdir():
-        if entry.name.startswith(".") or entry.name == "__pycache__":
+        if _IS_OF_A_TOOL.match(entry.name):
             continue
         if os.path.isdir(entry) and os.access(entry, os.R_OK):
             if not any(step.is_relative_to(entry.resolve()) for step in way):  # A link back up.

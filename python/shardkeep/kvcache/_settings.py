@@ -11,6 +11,8 @@ from .._blocking import connect
 from .._errors import Invalid
 from ._space import ChunkStore
 
+#: A connector of LMCache begins a salt with this if it covers all that the request's chunks depend on.
+WHOLE_SALT = "shardkeep.salted."
 # There is none for the token, because the engines log their settings. SHARDKEEP_TOKEN has it.
 _OF_CLIENT = {"seeds", "tls", "dscp", "cluster"}
 _OF_STORE = {"prefix", "timeout", "evictable", "ttl"}
@@ -28,6 +30,12 @@ def open_store(settings: Mapping[str, Any], others: Collection[str], **defaults:
     except BaseException:
         client.close()
         raise
+
+
+def name_of_a_run(training_run: object) -> str:
+    if isinstance(training_run, str) and training_run:
+        return training_run
+    raise Invalid('"training_run" must be a name that no other run has')
 
 
 def values_of_callers(variable: str) -> list[Any]:

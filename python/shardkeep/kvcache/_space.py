@@ -44,7 +44,8 @@ class ChunkStore:
         ttl: Seconds | None = None,
         # Lets `find` ask for any keys, not only for a sequence from its start. It is off because
         # each chunk then costs a session in etcd, as much work as storing some MiB. Turn it on
-        # for an engine that reuses chunks from the middle of prompts (journal/flat-keys.md).
+        # for an engine that reuses chunks from the middle of prompts
+        # (journal/decisions/engines/flat-keys.md).
         any_key: bool = False,
     ):
         self._prefix, self._any_key = check.text(prefix, "prefix"), check.flag(any_key, "any_key")

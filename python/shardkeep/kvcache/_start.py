@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from ._fingerprint import entries_of, files_of
+from ._hub import note_snapshots
 from ._settings import values_of_callers
 
 # So many folders above a model may have been swapped whenever they and their own folders changed.
@@ -37,6 +38,8 @@ _before: dict[str, _Before] = {}  # By the model's path.
 
 def watch() -> None:
     """The plugin of both engines. Each of their processes calls it, unless it was forked."""
+    with suppress(OSError):
+        note_snapshots()
     for config in values_of_callers("vllm_config"):
         note_start(getattr(getattr(config, "model_config", None), "model", None))
     for flags in values_of_callers("server_args"):
@@ -77,7 +80,7 @@ def note_start(model: object) -> None:
 
 
 def changed_among(paths: set[str], model: str) -> list[str]:
-    began = _start_of_process()
+    began = start_of_process()
     changed = {path for path in paths if _has_changed(path, began)}
     if before := _before.get(model):
         mounts = before.mounts ^ _mounts()
@@ -116,7 +119,7 @@ def _mounted_on_the_way(path: str, mounts: set[tuple[str, ...]]) -> set[Path]:
     return points.intersection(map(Path.resolve, steps))
 
 
-def _start_of_process() -> float:
+def start_of_process() -> float:
     """By the clock that stamps files."""
     ticks = int(Path("/proc/self/stat").read_text().rpartition(")")[2].split()[19])
     return time.time() - time.clock_gettime(time.CLOCK_BOOTTIME) + ticks / os.sysconf("SC_CLK_TCK")

@@ -20,6 +20,7 @@ from ._loop import Loop
 from ._outcomes import Outcomes
 from ._request import Request
 from ._stretch import Shared
+from ._users import prefix_of
 
 T = TypeVar("T")
 
@@ -63,7 +64,8 @@ class KvStore:
         ttl: Seconds | None = None,
         stretch_tokens: int = 32_768,
     ):
-        namespace = f"{check.text(prefix, 'prefix')}{check.text(model, 'model')}/"
+        self._prefix, self._model = check.text(prefix, "prefix"), check.text(model, "model")
+        namespace = f"{prefix}{model}/"
         self._timeout_s = check.milliseconds(timeout, "timeout") / 1000
         if not self._timeout_s or stretch_tokens <= 0:
             raise Invalid("timeout and stretch_tokens must be positive")
@@ -80,13 +82,18 @@ class KvStore:
         self._thread = threading.Thread(target=self._loop.run_forever, name="kvstore", daemon=True)
         self._thread.start()
 
-    def begin(self, request_id: str, prompt: Mapping[bytes, int], variant: str = "") -> None:
+    def begin(
+        self, request_id: str, prompt: Mapping[bytes, int], variant: str = "", user: str = ""
+    ) -> None:
         """Starts to search for the prompt's chunks, which keeps them from eviction.
 
         `prompt` has the prefix of each chunk's key, and how many tokens that is a hash of.
         `variant` names the request's own weights, such as an adapter. Only equal ones share chunks.
+        The same holds for `user`, by which `erase` finds the chunks.
         """
         shared = self._shared
+        if user:
+            shared = shared._replace(namespace=f"{prefix_of(user, self._prefix)}{self._model}/")
         if variant:
             shared = shared._replace(namespace=f"{shared.namespace}{variant}/")
         request = self._requests[request_id] = Request(shared, prompt, self._timeout_s)

@@ -24,7 +24,7 @@ from lmcache.v1.platform import create_event_notifier
 
 from .._errors import Invalid
 from ..kvcache import Space
-from ..kvcache._settings import open_store, values_of_callers
+from ..kvcache._settings import WHOLE_SALT, open_store, values_of_callers
 from ._loan import Loan
 
 __all__ = ["ShardkeepAdapter"]
@@ -32,6 +32,11 @@ __all__ = ["ShardkeepAdapter"]
 _logger = logging.getLogger(__name__)
 _RELEASE = "0.5"
 _THREADS = 16  # For each of the three kinds of task, so that no lookup waits behind stores.
+_UNSALTED = (
+    "shardkeep: no chunk of %s is stored or loaded for an engine whose connector does not salt its "
+    "keys, since a request could get another user's or adapter's. Give vLLM this release's "
+    '"kv_connector_module_path": "shardkeep.vllm.lmcache"'
+)
 
 
 class _Row(NamedTuple):
@@ -107,6 +112,7 @@ class ShardkeepAdapter(L2AdapterInterface):
         self._touches: set[futures.Future[Any]] = set()
         self._touched_early: list[Sequence[Any]] = []
         self._outcomes: Counter[tuple[str, str]] = Counter()
+        self._reported_unsalted: set[str] = set()  # The models' names.
         self._lock = threading.Lock()
 
     def submit_store_task(self, keys: Sequence[Any], objects: Sequence[Any]) -> int:
@@ -116,7 +122,7 @@ class ShardkeepAdapter(L2AdapterInterface):
             moved = sum(objects[at].get_size() for at in stored)
             return L2StoreResult(len(stored) == len(keys), moved)
 
-        rows = self._rows(keys, map(_layout_of, objects))
+        rows = self._rows("store", keys, map(_layout_of, objects))
         loan = Loan(objects, self._locks.read_ttl_seconds, self._store.timeout)
         save = partial(self._move, "store", loan.save)
         return self._stores.submit(rows, save, conclude, loan.return_by)
@@ -126,7 +132,7 @@ class ShardkeepAdapter(L2AdapterInterface):
             self._notify_keys_accessed([keys[at] for at in loaded])
             return _bitmap(len(keys), loaded)
 
-        rows = self._rows(keys, map(_layout_of, objects))
+        rows = self._rows("load", keys, map(_layout_of, objects))
         loan = Loan(objects, self._locks.write_ttl_seconds, self._store.timeout)
         load = partial(self._move, "load", loan.load)
         return self._loads.submit(rows, load, conclude, loan.return_by)
@@ -135,7 +141,7 @@ class ShardkeepAdapter(L2AdapterInterface):
         self, keys: Sequence[Any], group_layout_descs: Mapping[int, Any]
     ) -> int:
         layouts = {group: (*of.shapes, *of.dtypes) for group, of in group_layout_descs.items()}
-        rows = self._rows(keys, (layouts[key.object_group_id] for key in keys))
+        rows = self._rows("lookup", keys, (layouts[key.object_group_id] for key in keys))
         with self._lock:
             early, self._touched_early = self._touched_early, []
         for touched in early:
@@ -158,7 +164,7 @@ class ShardkeepAdapter(L2AdapterInterface):
         """
         super().submit_touch(keys)
         by_kind = defaultdict(list)
-        for key in keys:
+        for key in filter(_is_salted, keys):
             by_kind[_kind_of(key)].append(_name_of(key))
         spaces = [(kind, space) for (kind, _), space in self._spaces.copy().items()]
         for kind, space in spaces:
@@ -215,14 +221,27 @@ class ShardkeepAdapter(L2AdapterInterface):
             self._outcomes[call, "late"] += len(row.keys) - len(moved)
         return moved
 
-    def _rows(self, keys: Sequence[Any], layouts: Iterable[tuple[Any, ...]]) -> list[_Row]:
+    def _rows(
+        self, call: str, keys: Sequence[Any], layouts: Iterable[tuple[Any, ...]]
+    ) -> list[_Row]:
+        """A key that is not salted is in no row, and so it fails."""
         rows: dict[tuple[Any, ...], _Row] = {}
         for place, (key, layout) in enumerate(zip(keys, layouts, strict=True)):
+            if not _is_salted(key):
+                self._report_unsalted(call, key.identity.model_name)
+                continue
             if (row := rows.get(facts := (_kind_of(key), layout))) is None:
                 row = rows[facts] = _Row(self._space(*facts), [], [])
             row.places.append(place)
             row.keys.append(_name_of(key))
         return list(rows.values())
+
+    def _report_unsalted(self, call: str, model: str) -> None:
+        with self._lock:
+            self._outcomes[call, "unsalted"] += 1
+            if model not in self._reported_unsalted:
+                self._reported_unsalted.add(model)
+                _logger.error(_UNSALTED, model)
 
     def _space(self, kind: tuple[Any, ...], layout: tuple[Any, ...]) -> Space:
         if (kind, layout) not in self._spaces:
@@ -262,10 +281,14 @@ def _kind_of(key: Any) -> tuple[str, int, int]:
     return identity.model_name, identity.kv_rank, identity.object_group_id
 
 
+def _is_salted(key: Any) -> bool:
+    return bool(key.identity.cache_salt.startswith(WHOLE_SALT))
+
+
 def _name_of(key: Any) -> str:
     """LMCache's hash leaves the salt out. A salt has no zero byte."""
-    identity = key.identity
-    return hashlib.sha256(identity.cache_salt.encode() + b"\0" + identity.chunk_hash).hexdigest()
+    salt = key.identity.cache_salt.removeprefix(WHOLE_SALT)
+    return hashlib.sha256(salt.encode() + b"\0" + key.identity.chunk_hash).hexdigest()
 
 
 def _layout_of(memory: Any) -> tuple[Any, ...]:

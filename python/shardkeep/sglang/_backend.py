@@ -15,7 +15,10 @@ from ._identity import identify, is_shared_by_ranks, refuse_what_cannot_be_serve
 from ._pool import Pool
 from ._updates import WEIGHTS
 
-_OF_SGLANG = "backend_name", "module_path", "class_name", "interface_v1", "file_storage_path"
+_OF_SGLANG = (
+    *("backend_name", "module_path", "class_name", "interface_v1", "file_storage_path"),
+    "hicache_storage_pass_prefix_keys",  # All but a decode server take it out.
+)
 # A window or a recurrent state is saved only where a request ended. It is looked for backwards from
 # the end of the stored prefix, so many pages at a time, and for so many steps.
 _STEP_PAGES = 16
@@ -26,7 +29,13 @@ class ShardkeepStorage(HiCacheStorage):
     def __init__(self, config: Any, _: Any = None):
         refuse_what_cannot_be_served(config)
         self._config = config
-        self._store = open_store(config.extra_config, ["revision", *_OF_SGLANG], prefix="sglang/")
+        ours = "revision", "training_run"
+        self._store = open_store(config.extra_config, [*ours, *_OF_SGLANG], prefix="sglang/")
+        # "training_run" shares the cache between servers that state the same version of their
+        # weights. It is off because two runs would both have a version "1". Name the run in training,
+        # where a server otherwise shares with nobody from its first update on
+        # (journal/decisions/engines/training.md).
+        WEIGHTS.is_in_a_run = config.extra_config.get("training_run") is not None
         self._hosts: dict[str, Any] = {}
         self._pools: dict[str, Pool] = {}
 
@@ -39,11 +48,15 @@ class ShardkeepStorage(HiCacheStorage):
             self.on_host_pools_registered()
 
     def on_host_pools_registered(self) -> None:
-        model = identify(self._config, self._hosts)
+        models = identify(self._config, self._hosts)
         self._pools = {
-            name: Pool(name, host, self._store, model) for name, host in self._hosts.items()
+            name: Pool(name, host, self._store, models[name]) for name, host in self._hosts.items()
         }
-        self.requires_rank_local_backup = not is_shared_by_ranks(self._config, self._hosts)
+
+    @property
+    def requires_rank_local_backup(self) -> bool:
+        """After an update of the weights, each rank has keys of its own."""
+        return WEIGHTS.are_updated or not is_shared_by_ranks(self._config, self._hosts)
 
     def batch_exists(self, keys: list[str], extra_info: Any = None) -> int:
         return self._leading("kv", keys, extra_info)

@@ -3,7 +3,8 @@
 
 The fingerprint stands for the weights of the start, and SGLang tells no backend of an update. So the
 methods that every change passes through are wrapped. SGLang's own caches may outlast the change, so
-the server has no keys until it has flushed those. Then it gets keys that no other server has.
+the server has no keys until it has flushed those. Then it gets keys that no other server has, or in
+a training run those of the version that it has stated since the update.
 """
 
 from __future__ import annotations
@@ -29,8 +30,9 @@ _NOTES = ("_weights_invalid_error", NOTE_OF_A_RESET)
 class _Weights:
     def __init__(self) -> None:
         self.are_updated = False
-        #: What to put into each key. With None, the server must neither load nor store.
-        self.mark: str | None = ""
+        self.is_in_a_run = False  # The fingerprint then has the run's name.
+        self._own_mark: str | None = ""
+        self._version: str | None = None
         # A running scheduler may attach the backend, when it is too late to watch.
         managers = [
             caller.weight_updater
@@ -46,9 +48,29 @@ class _Weights:
         self._watch(WeightUpdater, "begin_weight_update")
         self._watch(WeightUpdater, "end_weight_update")
         self._watch(ModelRunner, "check_weights")
+        self._watch_versions()
         # Each flush that succeeds calls this, once the pages are gone and no transfer is left.
         self._clear_embeddings = scheduler.clear_mm_embedding_cache
         scheduler.clear_mm_embedding_cache = self._end_flush
+
+    @property
+    def mark(self) -> str | None:
+        """What to put into each key. With None, the server must neither load nor store."""
+        own, version = self._own_mark, self._version
+        return own if version is None or not own else f"{version!r} "
+
+    def _watch_versions(self) -> None:
+        record = scheduler.Scheduler.record_weight_version_change
+
+        @functools.wraps(record)
+        def watching(of_scheduler: Any, new_version: str | None) -> Any:
+            if self.is_in_a_run and new_version not in (None, self._version):
+                if self._version is not None or not self.are_updated:
+                    self._note_update()  # A trainer may have written straight into their memory.
+                self._version = new_version
+            return record(of_scheduler, new_version)
+
+        scheduler.Scheduler.record_weight_version_change = watching
 
     def _watch(self, owner: object, name: str) -> None:
         function: Callable[..., Any] = getattr(owner, name)
@@ -56,22 +78,23 @@ class _Weights:
         @functools.wraps(function)
         def watching(*arguments: Any, **options: Any) -> Any:
             if options.get("action") not in _HARMLESS_CHECKS:
-                self._note_update()
+                # Each part of an update states the version, and its end does not.
+                self._note_update(self._version if name == "end_weight_update" else None)
             if name.endswith("_weight_update"):
                 self._is_being_trained = name.startswith("begin")
             return function(*arguments, **options)
 
         setattr(owner, name, watching)
 
-    def _note_update(self) -> None:
-        if not self.are_updated:
+    def _note_update(self, version: str | None = None) -> None:
+        if not self.are_updated and not self.is_in_a_run:
             warn_of_an_update()
-        self.are_updated, self.mark = True, None
+        self.are_updated, self._own_mark, self._version = True, None, version
 
     def _end_flush(self) -> None:
         self._clear_embeddings()
-        if self.mark is None and not self._is_being_trained:
-            self.mark = uuid.uuid4().hex
+        if self._own_mark is None and not self._is_being_trained:
+            self._own_mark = uuid.uuid4().hex
 
 
 def _were_released(manager: Any) -> bool:

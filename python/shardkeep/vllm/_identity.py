@@ -3,7 +3,9 @@
 
 from __future__ import annotations
 
+import logging
 import os
+import uuid
 from typing import Any
 
 import vllm
@@ -11,8 +13,11 @@ import vllm.envs
 from vllm.platforms import current_platform
 
 from ..kvcache._hardware import hardware_of
+from ..kvcache._hub import Downloads
 from ..kvcache._identity import identify_engine
-from ..kvcache._settings import values_of_callers
+from ._workers import ask_workers
+
+_logger = logging.getLogger("shardkeep.kvcache")
 
 # What changes a chunk no more than another mix of requests in a batch does. Any other setting keeps
 # servers apart, also one that a later release adds.
@@ -68,15 +73,38 @@ def identify(model: str, config: Any, revision: str | None, layout: object = Non
     variables = {name: os.environ[name] for name in known if name in os.environ}
     settings = {"vllm": vllm.__version__, "config": config, "env": variables, "layout": layout}
     settings["kernels"] = _kernels()
-    return identify_engine(model, revision, settings, _HARMLESS + _DERIVED)
+    downloads = _downloads_of(config)
+    if vllm.envs.VLLM_USE_MODELSCOPE and (folders := _folders_of_modelscope(downloads)):
+        settings["modelscope"] = folders
+    return identify_engine(model, revision, settings, _HARMLESS + _DERIVED, downloads)
+
+
+def _downloads_of(config: Any) -> Downloads:
+    draft = getattr(config.speculative_config, "draft_model_config", None)
+    models = filter(None, (config.model_config, draft))
+    return Downloads([(it.model, it.revision) for it in models], config.load_config.download_dir)
+
+
+def _folders_of_modelscope(downloads: Downloads) -> list[str]:
+    """That hub's cache keeps no commit, so its files are hashed."""
+    from modelscope.hub.snapshot_download import snapshot_download
+
+    options = {"cache_dir": downloads.folder, "local_files_only": True}
+    try:
+        return [
+            str(snapshot_download(model_id=name, revision=revision, **options))
+            for name, revision in downloads.revisions
+            if not os.path.exists(name)
+        ]
+    except Exception:  # Its errors differ between its releases.
+        _logger.exception("shardkeep: ModelScope's files are unknown, so no KV cache is shared")
+        return [uuid.uuid4().hex]
 
 
 def _kernels() -> set[str]:
     """Only the workers know their devices, and the backends that they have chosen for those."""
-    for caller in values_of_callers("self"):
-        if workers := getattr(caller, "__dict__", {}).get("model_executor"):
-            return {fact for of_one in workers.collective_rpc(_kernels_of) for fact in of_one}
-    return {hardware_of(current_platform.device_type)}
+    facts = {fact for of_one in ask_workers(_kernels_of) for fact in of_one}
+    return facts or {hardware_of(current_platform.device_type)}
 
 
 def _kernels_of(worker: Any) -> list[str]:

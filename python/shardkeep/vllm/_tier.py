@@ -8,17 +8,21 @@ from collections.abc import Sequence
 from dataclasses import asdict
 from typing import Any
 
+from vllm.distributed.kv_transfer.kv_connector.v1.offloading.config import build_offloading_config
 from vllm.distributed.kv_transfer.kv_connector.v1.offloading.metrics import OffloadingConnectorStats
 from vllm.v1.kv_offload import base
 from vllm.v1.kv_offload.base import Locality, LookupResult, OffloadingCounterMetadata
 from vllm.v1.kv_offload.tiering.base import JobResult, SecondaryTierManager
 
+from .. import _arguments as check
 from .. import aio
 from .._errors import Invalid
 from ..kvcache import Chunk, Key, KvStore, Lookup
-from ..kvcache._settings import values_of_callers
+from ..kvcache._settings import name_of_a_run, values_of_callers
 from ._identity import identify
+from ._versions import Versions
 from ._weights import Weights
+from ._workers import ask_workers
 
 _METRIC = "vllm:shardkeep_outcomes"
 _ANSWERS = {
@@ -42,19 +46,35 @@ class TierBase(SecondaryTierManager):
         timeout: float = 10,
         evictable: bool = True,
         ttl: float | None = None,
+        # Shares the cache between servers that state the same version of their weights. It is off
+        # because two runs would both have a version "1". Name the run in training, where the server
+        # otherwise has no cache from its first update on (journal/decisions/engines/training.md).
+        training_run: str | None = None,
+        # Names each `cache_salt`'s sessions apart. It is off because it finds no salted chunk that
+        # was stored without it. Turn it on if you must erase users. There is no gain to measure
+        # (journal/decisions/engines/training.md).
+        erasable_salts: bool = False,
         **of_vllm: Any,
     ):
         super().__init__(**of_vllm)
         self.locality = Locality.REMOTE
         self._adapters: dict[str, Any] = {}  # Of each request, until it has finished.
-        self._arrived: set[str] = set()  # Those that have not begun, as their keys come later.
+        # The user of each that has not begun, as its keys come later.
+        self._arrived: dict[str, str] = {}
+        self._has_erasable_salts = check.flag(erasable_salts, "erasable_salts")
         self._running: dict[str, str] = {}  # The variant of each that may load and store.
         config = self._offloading_spec.config
         blocks = config.cache.blocks_per_chunk
         self._chunk_tokens = {group.tokens_per_block * blocks for group in config.groups}
         engine = _engine_config()
         _refuse_what_gives_wrong_answers(engine)
+        if engine.parallel_config.world_size > 1:
+            _refuse_unequal_rows(config)
         layout = _layout(config, self.block_size_bytes)
+        versions = None
+        if training_run is not None:
+            layout["training_run"] = name_of_a_run(training_run)
+            versions = Versions(has_encoder=engine.model_config.multimodal_config is not None)
         model = identify(config.model.name, engine, revision, layout)
         # There is no setting for the token, because vLLM logs its settings. SHARDKEEP_TOKEN has it.
         self._store = KvStore(
@@ -67,7 +87,7 @@ class TierBase(SecondaryTierManager):
             evictable=evictable,
             ttl=ttl,
         )
-        self._weights = Weights(on_update=self._end_all, has_revision=bool(revision))
+        self._weights = Weights(self._end_all, versions)
 
     @abstractmethod
     def _ends_of(self, req_context: Any) -> Any:
@@ -75,9 +95,10 @@ class TierBase(SecondaryTierManager):
 
     def _arrive(self, req_context: Any) -> None:
         """vLLM does not pass the request's adapter on, but its scheduler has the request."""
-        adapters = (getattr(each, "lora_request", None) for each in values_of_callers("request"))
-        lora = self._adapters[req_context.req_id] = next(adapters, None)
-        self._arrived.add(req_context.req_id)
+        request = next(iter(values_of_callers("request")), None)
+        lora = self._adapters[req_context.req_id] = getattr(request, "lora_request", None)
+        salt = self._has_erasable_salts and getattr(request, "cache_salt", None)
+        self._arrived[req_context.req_id] = salt or ""
         self._weights.variant(lora)  # It must see the files before a worker reads them.
 
     def _end_all(self) -> None:
@@ -90,12 +111,12 @@ class TierBase(SecondaryTierManager):
         """The request's id. The first call begins the request."""
         request: str = req_context.req_id
         if request in self._arrived:
-            self._arrived.remove(request)
+            user = self._arrived.pop(request)
             variant = self._weights.variant(self._adapters[request])
             ends = self._ends_of(req_context).items()
             prompt = {_key(key).prefix: end for key, end in ends if self._is_whole(end)}
             if variant is not None:
-                self._store.begin(request, prompt, variant)
+                self._store.begin(request, prompt, variant, user)
                 self._running[request] = variant
         return request
 
@@ -138,7 +159,7 @@ class TierBase(SecondaryTierManager):
 
     def on_request_finished(self, req_context: Any) -> None:
         self._adapters.pop(req_context.req_id, None)
-        self._arrived.discard(req_context.req_id)
+        self._arrived.pop(req_context.req_id, None)
         self._running.pop(req_context.req_id, None)
         self._store.end(req_context.req_id)
 
@@ -185,6 +206,31 @@ def _refuse_what_gives_wrong_answers(engine: Any) -> None:
             "machines would use another prompt's KV cache: use --distributed-executor-backend=mp, "
             "and no --nnodes that spreads one replica over several machines"
         )
+
+
+def _refuse_unequal_rows(config: Any) -> None:
+    """Each worker lays the host buffer out by its own settings, and the tier by the scheduler's."""
+    ours = _shape_of_rows(config)
+    for rank, theirs in enumerate(ask_workers(_shape_of_a_workers_rows)):
+        if differing := [name for name in ours if theirs[name] != ours[name]]:
+            name = differing[0]
+            raise Invalid(
+                f"worker {rank} lays the host buffer out with {name}={theirs[name]} and the "
+                f"scheduler with {ours[name]}, so the tier would store only a part of the KV cache. "
+                "vLLM 0.32 does that if pipeline stages are unequal: use a --pipeline-parallel-size "
+                "that gives each the same layers, or vLLM 0.36"
+            )
+
+
+def _shape_of_a_workers_rows(worker: Any) -> dict[str, object]:
+    cache = worker.model_runner.kv_cache_config
+    return _shape_of_rows(build_offloading_config(worker.vllm_config, cache))
+
+
+def _shape_of_rows(config: Any) -> dict[str, object]:
+    names = ("worker_kv_bytes_per_block", "replicated_layout", "canonical_layout")
+    shape = {name: getattr(config, name) for name in names}
+    return shape | {"blocks_per_chunk": config.cache.blocks_per_chunk}
 
 
 def _key(key: bytes) -> Key:

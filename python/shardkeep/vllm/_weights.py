@@ -2,14 +2,19 @@
 
 from __future__ import annotations
 
-import functools
 import hashlib
+import importlib
+import logging
+import os
 import re
-import sys
 from collections.abc import Callable
 from typing import Any
 
 from ..kvcache._identity import LoadedFiles, warn_of_an_update
+from ._hooks import before
+from ._versions import Versions
+
+_logger = logging.getLogger("shardkeep.kvcache")
 
 # The calls to the workers that leave the weights as they are. Any other may be a trainer's.
 _HARMLESS = re.compile(
@@ -19,43 +24,52 @@ _HARMLESS = re.compile(
 )
 
 
-def _before(name: str, note: Callable[..., None]) -> None:
-    """Has `note` called with the arguments of each call of this method of the engine."""
-    if core := sys.modules.get("vllm.v1.engine.core"):
-        method = getattr(core.EngineCore, name)
-
-        @functools.wraps(method)  # vLLM reads its signature.
-        def watching(engine: Any, *arguments: Any, **options: Any) -> Any:
-            note(*arguments, **options)
-            return method(engine, *arguments, **options)
-
-        setattr(core.EngineCore, name, watching)
+def _files_of_an_adapter(path: str) -> LoadedFiles:
+    """A hub's adapter is downloaded here, as a worker is about to do, to know what that will get."""
+    if os.path.isabs(path) or path.startswith("~") or os.path.exists(path):
+        return LoadedFiles(path)
+    try:
+        folder = importlib.import_module("vllm.lora.utils").get_adapter_absolute_path(path)
+    except Exception:  # Each hub has errors of its own.
+        _logger.exception("shardkeep: %s could not be downloaded, so it has no KV cache", path)
+        folder = path
+    files = LoadedFiles(path, downloaded_to=folder)
+    if not os.path.isdir(folder):
+        files.doubt()
+    return files
 
 
 class Weights:
-    """vLLM tells no connector of an update, so this wraps the engine's calls to its workers.
+    """Watches the engine's calls to its workers.
 
     `on_update` is called before each. It must keep the requests in progress from storing more, and
     each of those that goes on must still be passed to `variant`, then or at its next step.
-    Weights that may have changed get no new name, since vLLM's own caches outlast the change.
+    Weights that may have changed get a new name only from `versions`.
     """
 
-    def __init__(self, on_update: Callable[[], None], *, has_revision: bool):
-        self._on_update, self._has_revision = on_update, has_revision
+    def __init__(self, on_update: Callable[[], None], versions: Versions | None = None):
+        self._on_update, self._versions = on_update, versions
         self._are_updated = False
         self._adapters: dict[str, LoadedFiles] = {}  # By path.
         self._paths: dict[int, str] = {}  # By id, which is all that the workers go by.
-        _before("collective_rpc", self._note_call)
-        _before("sleep", self._note_sleep)
-        _before("add_lora", self._note_load)
+        before("collective_rpc", self._note_call)
+        before("sleep", self._note_sleep)
+        before("add_lora", self._note_load)
+        before("set_weight_version", self._note_version)
 
     def variant(self, lora: Any) -> str | None:
         """For a request with this adapter, if any. With None it must neither load nor store.
 
         A worker may read an adapter again at any step, so ask again before storing what it made.
         """
-        if self._are_updated:
+        if not self._are_updated:
+            return self._variant_of_the_start(lora)
+        version = self._versions.current if self._versions else None
+        if version is None or (variant := self._variant_of_the_start(lora)) is None:
             return None
+        return hashlib.sha256(repr((version, variant)).encode()).hexdigest()[:24]
+
+    def _variant_of_the_start(self, lora: Any) -> str | None:
         if lora and self._paths.setdefault(lora.lora_int_id, lora.lora_path) != lora.lora_path:
             # It runs on the other path's weights, or has a worker read its own over those. vLLM
             # keeps the results, and would offer them with later requests for either path.
@@ -69,7 +83,7 @@ class Weights:
 
     def _files_at(self, path: str) -> LoadedFiles:
         if path not in self._adapters:
-            self._adapters.setdefault(path, LoadedFiles(path, has_revision=self._has_revision))
+            self._adapters.setdefault(path, _files_of_an_adapter(path))
         return self._adapters[path]
 
     def _note_load(self, lora_request: Any) -> None:
@@ -92,8 +106,16 @@ class Weights:
         if level > 1:  # That discards the weights.
             self._note_update()
 
+    def _note_version(self, weight_version: str) -> None:
+        if (versions := self._versions) and versions.stated != weight_version:
+            if versions.stated is not None or not self._are_updated:
+                self._note_update()  # A trainer may have written straight into their memory.
+            versions.stated = weight_version
+
     def _note_update(self) -> None:
-        if not self._are_updated:
+        if self._versions:
+            self._versions.note_update()
+        elif not self._are_updated:
             warn_of_an_update()
         self._are_updated = True
         self._on_update()

@@ -16,6 +16,7 @@ from vllm.distributed.kv_transfer.kv_connector.v1.base import KVConnectorRole
 from vllm.v1.utils import tensor_data
 
 from .._errors import Invalid
+from ..kvcache._settings import WHOLE_SALT
 from ._identity import identify
 from ._weights import Weights
 
@@ -29,7 +30,7 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
         if role == KVConnectorRole.SCHEDULER:
             model = vllm_config.model_config.model
             self._engine = identify(model, vllm_config, revision="The adapter has it")
-            self._weights = Weights(on_update=self._stop_storing, has_revision=True)
+            self._weights = Weights(on_update=self._stop_storing)
             media = vllm_config.model_config.multimodal_config
             # Without either cache vLLM names an image by a counter, which every server repeats.
             self._hashes_media = bool(
@@ -47,7 +48,8 @@ class LMCacheMPConnector(lmcache_mp_connector.LMCacheMPConnector):
             if variant is None:
                 tracker.max_offload_tokens = 0
             may_share = variant is not None and self._may_share(request)
-            tracker.cache_salt = self._salt_of(request, variant) if may_share else uuid.uuid4().hex
+            salt = self._salt_of(request, variant) if may_share else uuid.uuid4().hex
+            tracker.cache_salt = WHOLE_SALT + salt
         return tracker
 
     def build_connector_meta(self, scheduler_output: Any) -> Any:

@@ -157,6 +157,10 @@ void check_undrained(const std::string& name, const wire::Members& before,
 void check_that_none_answers(EventLoop& loop, const wire::Members& members,
                              const wire::Steer& steer) {
   std::vector<Address> addresses;
+  std::set<uint64_t> nodes;
+  for (const auto& entry : forgettable(members)) {
+    if (is_to_be_forgotten(entry.member(), steer)) nodes.insert(entry.member().node());
+  }
   for (const auto& entry : members.entries()) {
     if (is_to_be_forgotten(entry.member(), steer)) addresses.push_back(entry.member().address());
   }
@@ -164,7 +168,8 @@ void check_that_none_answers(EventLoop& loop, const wire::Members& members,
   request.mutable_node_status();
   for (const wire::Reply& reply : ask_all(loop, addresses, request, kWaitForASignOfLife)) {
     const wire::Member& heard = reply.report().member();
-    if (!reply.has_report() || !is_to_be_forgotten(heard, steer)) continue;
+    // Another node of that name may be waiting for this very command.
+    if (!reply.has_report() || !nodes.contains(heard.node())) continue;
     throw FatalError(ErrorCode::kInvalid,
                      heard.name() + " is running: drain it, and switch it off");
   }

@@ -68,6 +68,8 @@ struct PutOptions {
   size_t block_bytes = kUsualBlockBytes;
   std::optional<std::chrono::milliseconds> ttl;  // Zero is none. If empty, a session keeps its own.
   bool evictable = false;
+  bool forkable = false;
+  std::string owner;
   bool replace = false;
 };
 
@@ -75,12 +77,15 @@ struct GetOptions {
   std::string file = "-";
   bool critical = false;
   bool salvage = false;
+  std::optional<uint64_t> snapshot;
 };
 
 struct ListOptions {
   std::string prefix;
+  std::optional<std::string> owner;
   bool is_long = false;
   bool versions = false;
+  std::optional<uint64_t> snapshot;
 };
 
 void run_put(const ClientOptions& cluster, const std::string& name, const PutOptions& options);
@@ -130,6 +135,12 @@ struct AcceptFlags {
   bool waits_for_nodes = false;
 };
 void run_accept_restore(const ClientOptions& cluster, AcceptFlags flags);
+
+// In forks.cc: `snapshot`, `snapshots`, `fork`, `rewind` and `drop`.
+void add_fork_commands(CLI::App& app);
+
+// In serve.cc. Adds the flags of `serve` to a command that has those of a client.
+void make_serve_command(CLI::App& command, const ClientOptions& cluster);
 
 // In secrets.cc: `certs`, `keys` and `token`. They work on a folder, and talk to no cluster.
 void add_secret_commands(CLI::App& app);

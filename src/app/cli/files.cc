@@ -92,6 +92,10 @@ Status check_put(Client& client, const std::string& name, uint64_t file_bytes,
     return Error{ErrorCode::kInvalid,
                  "--evictable: the session exists and is not evictable, which cannot be changed"};
   }
+  if (options.forkable && !found->options().forkable) {
+    return Error{ErrorCode::kInvalid,
+                 "--forkable: the session exists and is not forkable, which cannot be changed"};
+  }
   if (!options.name.empty() && found->find(options.name)) {
     return Error{ErrorCode::kExists, fmt::format("another block is named '{}'", options.name)};
   }
@@ -103,12 +107,15 @@ Status check_put(Client& client, const std::string& name, uint64_t file_bytes,
 // not take effect, or a session that was deleted between the two calls.
 Result<Session> resume_or_create(Client& client, const std::string& name,
                                  const PutOptions& options) {
-  if (auto found = client.resume(name); !found.is(ErrorCode::kNotFound)) return found;
+  const ResumeOptions labelled{.owner = options.owner};
+  if (auto found = client.resume(name, labelled); !found.is(ErrorCode::kNotFound)) return found;
   for (int round = 0; round < 2; ++round) {
-    auto created =
-        client.create(name, {.ttl = options.ttl.value_or(0ms), .evictable = options.evictable});
+    auto created = client.create(name, {.ttl = options.ttl.value_or(0ms),
+                                        .evictable = options.evictable,
+                                        .owner = options.owner,
+                                        .forkable = options.forkable});
     if (!created.is(ErrorCode::kExists) && !created.is(ErrorCode::kInDoubt)) return created;
-    auto resumed = client.resume(name);
+    auto resumed = client.resume(name, labelled);
     if (!resumed.is(ErrorCode::kNotFound)) return resumed;
   }
   return Error{ErrorCode::kUnavailable,
@@ -184,11 +191,15 @@ CreateOptions options_of_a_replacement(Client& client, const std::string& name,
   auto old = open_for_its_options(client, name);
   const SessionOptions had =
       old.is(ErrorCode::kNotFound) ? SessionOptions() : or_throw(old).options();
+  if (had.forkable)  // This only spares an upload that would be refused at its end.
+    throw FatalError(ErrorCode::kInvalid, "a forkable session cannot be replaced: delete it first");
   return {.critical_first = had.critical_first,
           .critical_last = had.critical_last,
           .ttl = options.ttl.value_or(had.ttl),
           .evictable = options.evictable || had.evictable,
-          .draft = true};
+          .draft = true,
+          .owner = options.owner,
+          .forkable = options.forkable};
 }
 
 // A time to live that was lifted during the upload must not come back, and delete the new session.
@@ -240,7 +251,8 @@ void copy_out(const ClientOptions& cluster, const std::string& name, const GetOp
   const bool can_rewind = options.file != "-" && replaceable_file(options.file);
   bool has_written = false;
   for (int attempt = 0;; ++attempt) {
-    auto session = or_throw(client.open(name, {.salvage = options.salvage}));
+    auto session = or_throw(options.snapshot ? client.open_snapshot({name, *options.snapshot})
+                                             : client.open(name, {.salvage = options.salvage}));
     if ((has_written && !can_rewind) || attempt == kMaxAttemptsToRead) {
       throw FatalError(ErrorCode::kUnavailable,
                        "the session was replaced while it was being read: try again");

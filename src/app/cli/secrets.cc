@@ -110,6 +110,14 @@ void add_secret_commands(CLI::App& app) {
   add_quota("--etcd-quota", options->claims.etcd_quota_bytes,
             "The most that the tenant's manifests may take in etcd. Give 5KiB for each "
             "session, and 3KiB for each GiB of its blocks (default: 512MiB)");
+  token
+      ->add_option("--prefix", options->claims.prefixes,
+                   "Reaches only the tenant's names that start with this. It may be repeated")
+      ->allow_extra_args(false)
+      ->needs(tenant);
+  token->add_flag("--read-only", options->claims.is_read_only, "Can only open, read and follow")
+      ->disable_flag_override()
+      ->needs(tenant);
   token->add_option("--expires-in", options->lifetime_s, "(default: when its key is retired)")
       ->check(between(1, 1e10).description(""))
       ->type_name("SECONDS");

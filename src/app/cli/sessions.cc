@@ -39,8 +39,11 @@ void print_session(const std::string& name, const Result<Session>& session) {
   if (!blocks) return fmt::print("{:>26}  {}\n", name_of(blocks.error().code), name);
   uint64_t bytes = 0;
   for (const BlockInfo& block : *blocks) bytes += block.size;
-  fmt::print("{:>8} {:>11} {:>5}  {}\n", blocks->size(), format_bytes(bytes),
-             format_age(session->created_at()), name);
+  // A name may have spaces, but no tab once it is escaped.
+  const std::string owner = session->owner();
+  fmt::print("{:>8} {:>11} {:>5}  {}{}\n", blocks->size(), format_bytes(bytes),
+             format_age(session->created_at()), name,
+             owner.empty() ? "" : "\towner=" + escaped(owner));
 }
 
 // Only a session's own nodes know its size, so each is opened, some ahead of the one to print.
@@ -67,8 +70,15 @@ void list_sessions(Client& client, const ListOptions& options) {
     if (is_table) return print_sessions(client, names);
     for (const std::string& each : names) fmt::print("{}\n", escaped(each));
   };
-  or_throw(client.sessions_by_page(options.prefix, print));
-  print({});
+  std::vector<std::string> owned;
+  if (options.owner) {
+    for (const Claim& claim : or_throw(client.owned_by({*options.owner}))) {
+      if (claim.name.starts_with(options.prefix)) owned.push_back(claim.name);
+    }
+  } else {
+    or_throw(client.sessions_by_page(options.prefix, print));
+  }
+  print(owned);
 }
 
 // Reads every block, because nothing else proves that it is readable.
@@ -159,7 +169,8 @@ std::vector<std::optional<BlockInfo>> describe_blocks(const Session& session) {
 void run_ls(const ClientOptions& cluster, const std::string& name, const ListOptions& options) {
   auto client = or_throw(Client::connect(cluster));
   if (name.empty()) return list_sessions(client, options);
-  const auto session = noting_a_recovery(or_throw(client.open(name)));
+  const auto session = noting_a_recovery(or_throw(
+      options.snapshot ? client.open_snapshot({name, *options.snapshot}) : client.open(name)));
   const auto blocks = describe_blocks(session);
   fmt::print("{:>7} {:>9}  {:<8}  {}NAME\n", "BLOCK", "BYTES", "CLASS",
              options.versions ? "VERSION           " : "");
@@ -182,15 +193,16 @@ void run_options(const ClientOptions& cluster, const std::string& name,
   const SessionOptions options = session.options();
   const std::string seconds = fmt::format("{}", std::chrono::duration<double>(options.ttl).count());
   if (json) {
-    fmt::print(R"({{"critical_first":{},"critical_last":{},"ttl":{},"evictable":{}}})"
+    fmt::print(R"({{"critical_first":{},"critical_last":{},"ttl":{},"evictable":{},"forkable":{}}})"
                "\n",
                options.critical_first, options.critical_last, options.ttl > 0ms ? seconds : "null",
-               options.evictable);
+               options.evictable, options.forkable);
     return;
   }
   fmt::print("critical_first  {}\ncritical_last   {}\nttl             {}\nevictable       {}\n",
              options.critical_first, options.critical_last,
              options.ttl > 0ms ? seconds + " s" : "none", options.evictable ? "yes" : "no");
+  fmt::print("forkable        {}\n", options.forkable ? "yes" : "no");
 }
 
 void run_rm(const ClientOptions& cluster, const std::vector<std::string>& names) {

@@ -1,81 +1,19 @@
-// The functions of shardkeep.h. Each checks its pointers and makes the call of the C++ library.
-#include <algorithm>
-#include <exception>
-#include <utility>
+// The blocking functions of shardkeep.h. Each checks its pointers and makes the call of the C++
+// library.
+#include "app/client/c_values.h"
 
-#include "app/client/engine.h"
-#include "shardkeep.h"
-#include "shardkeep/client.h"
-
-struct shardkeep_client : shardkeep::Client {};  // NOLINT: named as in C.
-struct shardkeep_session : shardkeep::Session {  // NOLINT: named as in C.
-  pid_t process = shardkeep::process_id();
-};
-
-using namespace shardkeep;  // NOLINT: C's functions cannot be inside it.
+using namespace shardkeep;         // NOLINT: C's functions cannot be inside it.
+using namespace shardkeep::for_c;  // NOLINT
 
 namespace {
-
-constexpr uint64_t kLongestTtlMs = uint64_t{100} * 365 * 86'400'000;
-
-shardkeep_code code_of(ErrorCode code) {
-  return static_cast<shardkeep_code>(static_cast<int>(code) + 1);
-}
-static_assert(static_cast<int>(ErrorCode::kDenied) + 1 == SHARDKEEP_DENIED);
-
-shardkeep_code report(shardkeep_error* to, shardkeep_code code, std::string_view message) {
-  if (to == nullptr) return code;
-  size_t length = std::min(message.size(), sizeof(to->message) - 1);
-  // Half a character would make the whole message invalid in languages that check.
-  while (length > 0 && length < message.size() && (message[length] & 0xc0) == 0x80) --length;
-  to->code = code;
-  to->message[message.copy(to->message, length)] = '\0';
-  return code;
-}
-
-struct Needed {
-  const char* name;
-  bool is_given;
-};
-
-Needed buffer(const char* name, const void* data, size_t size) {
-  return {name, data != nullptr || size == 0};
-}
-
-// No exception may reach C. One can come after a write has started, which is then in doubt.
-template <typename Body>
-shardkeep_code run(shardkeep_error* error, std::initializer_list<Needed> pointers, Body body) {
-  try {
-    for (const Needed& pointer : pointers) {
-      if (pointer.is_given) continue;
-      return report(error, SHARDKEEP_INVALID, std::string(pointer.name) + " must not be NULL");
-    }
-    const Status status = body();
-    if (status) return report(error, SHARDKEEP_OK, "");
-    return report(error, code_of(status.error().code), status.error().message);
-  } catch (const std::exception& exception) {
-    return report(error, SHARDKEEP_IN_DOUBT, exception.what());
-  }
-}
-
-template <typename T, typename Out>
-Status hand_out(const Result<T>& result, Out* out) {
-  if (!result) return result.error();
-  if (out != nullptr) *out = *result;
-  return Ok{};
-}
 
 template <typename Open>
 shardkeep_code open_with(const shardkeep_client* client, const char* name,
                          shardkeep_session** session, shardkeep_error* error, Open open) {
   if (session != nullptr) *session = nullptr;
   const Needed out{"session", session != nullptr};
-  return run(error, {{"client", client != nullptr}, {"name", name != nullptr}, out}, [&] {
-    Result<Session> opened = open();
-    if (!opened) return Status(opened.error());
-    *session = new shardkeep_session{*std::move(opened)};
-    return Status(Ok{});
-  });
+  return run(error, {{"client", client != nullptr}, {"name", name != nullptr}, out},
+             [&] { return hand_out_session(open(), session); });
 }
 
 template <typename Body>
@@ -85,17 +23,35 @@ shardkeep_code on_session(const shardkeep_session* session, Needed other, shardk
 }
 constexpr Needed kNothingElse{"", true};
 
+void report_slow_call(const shardkeep_client_options& options, const SlowCall& slow) {
+  const auto convert = [](const std::vector<SlowCall::Part>& parts) {
+    std::vector<shardkeep_slow_part> converted(parts.size());
+    std::ranges::transform(parts, converted.begin(), [](const SlowCall::Part& part) {
+      return shardkeep_slow_part{part.name.c_str(), static_cast<uint64_t>(part.time.count())};
+    });
+    return converted;
+  };
+  const auto phases = convert(slow.phases);
+  const auto nodes = convert(slow.nodes);
+  const shardkeep_slow_call call{.call = slow.call.c_str(),
+                                 .session = slow.session.c_str(),
+                                 .time_us = static_cast<uint64_t>(slow.time.count()),
+                                 .code = slow.error ? code_of(*slow.error) : SHARDKEEP_OK,
+                                 .phases = phases.data(),
+                                 .phase_count = phases.size(),
+                                 .nodes = nodes.data(),
+                                 .node_count = nodes.size()};
+  options.on_slow_call(&call, options.slow_call_context);
+}
+
 // A batch that fails as a whole gives its code to every block.
 template <typename Body>
 shardkeep_code on_batch(const shardkeep_session* session, shardkeep_block* first, size_t count,
                         shardkeep_error* error, Body body) {
-  const std::span blocks(first, first == nullptr ? 0 : count);
+  const std::span blocks = blocks_at(first, count);
   bool has_codes = false;
   const auto code = on_session(session, buffer("blocks", first, count), error, [&]() -> Status {
-    for (const shardkeep_block& block : blocks) {
-      if (block.data != nullptr || block.size == 0) continue;
-      return Error{ErrorCode::kInvalid, "a block's data must not be NULL"};
-    }
+    if (const Status has_data = check_data(blocks); !has_data) return has_data;
     const auto results = body(blocks);
     for (size_t at = 0; at < blocks.size(); ++at) {
       blocks[at].code = results[at] ? SHARDKEEP_OK : code_of(results[at].error().code);
@@ -107,33 +63,11 @@ shardkeep_code on_batch(const shardkeep_session* session, shardkeep_block* first
   return code;
 }
 
-template <typename Options>
-Options or_defaults(const Options* options) {
-  return options == nullptr ? Options{} : *options;
-}
-
-std::string text(const char* given) { return given == nullptr ? "" : given; }
-
-std::span<std::byte> bytes_at(void* data, size_t size) {
-  return {static_cast<std::byte*>(data), size};
-}
-
-std::span<const std::byte> bytes_at(const void* data, size_t size) {
-  return {static_cast<const std::byte*>(data), size};
-}
-
-WriteOptions write_options(const shardkeep_write_options* options) {
-  const shardkeep_write_options given = or_defaults(options);
-  WriteOptions converted{.name = text(given.name)};
-  if (given.critical) converted.critical = true;
-  return converted;
-}
-
 }  // namespace
 
 const char* shardkeep_code_name(shardkeep_code code) {
   if (code == SHARDKEEP_OK) return "ok";
-  if (code > SHARDKEEP_DENIED) return "unknown";
+  if (code > SHARDKEEP_CONFLICT) return "unknown";
   return name_of(static_cast<ErrorCode>(code - 1)).data();
 }
 
@@ -148,6 +82,9 @@ shardkeep_code shardkeep_connect(const shardkeep_client_options* options, shardk
                             .dscp = text(given.dscp),
                             .cluster = text(given.cluster)};
     if (given.timeout_ms != 0) converted.timeout = std::chrono::milliseconds(given.timeout_ms);
+    if (given.slow_after_ms != 0)
+      converted.slow_after = std::chrono::milliseconds(given.slow_after_ms);
+    if (given.on_slow_call) converted.on_slow_call = std::bind_front(report_slow_call, given);
     Result<Client> connected = Client::connect(converted);
     if (!connected) return connected.error();
     *client = new shardkeep_client{*std::move(connected)};
@@ -160,18 +97,77 @@ void shardkeep_client_close(shardkeep_client* client) { delete client; }
 shardkeep_code shardkeep_create(shardkeep_client* client, const char* name,
                                 const shardkeep_create_options* options,
                                 shardkeep_session** session, shardkeep_error* error) {
-  const shardkeep_create_options given = or_defaults(options);
-  const std::chrono::milliseconds ttl(std::min(given.ttl_ms, kLongestTtlMs));
-  const CreateOptions converted{.critical_first = given.critical_first,
-                                .critical_last = given.critical_last,
-                                .ttl = ttl,
-                                .evictable = given.evictable};
-  return open_with(client, name, session, error, [&] { return client->create(name, converted); });
+  return shardkeep_create_as(client, name, nullptr, options, session, error);
+}
+
+shardkeep_code shardkeep_create_as(shardkeep_client* client, const char* name, const char* owner,
+                                   const shardkeep_create_options* options,
+                                   shardkeep_session** session, shardkeep_error* error) {
+  return open_with(client, name, session, error,
+                   [&] { return client->create(name, create_options(options, owner)); });
 }
 
 shardkeep_code shardkeep_resume(shardkeep_client* client, const char* name,
                                 shardkeep_session** session, shardkeep_error* error) {
   return open_with(client, name, session, error, [&] { return client->resume(name); });
+}
+
+shardkeep_code shardkeep_resume_as(shardkeep_client* client, const char* name, const char* owner,
+                                   uint64_t if_generation, shardkeep_session** session,
+                                   shardkeep_claim* found, shardkeep_error* error) {
+  return open_with(client, name, session, error, [&] {
+    Result<Session> resumed = client->resume(name, resume_options(owner, if_generation));
+    hand_out_rival(resumed, found);
+    return resumed;
+  });
+}
+
+shardkeep_code shardkeep_claim_of(shardkeep_session* session, shardkeep_claim* claim,
+                                  shardkeep_error* error) {
+  return on_session(session, {"claim", claim != nullptr}, error, [&]() -> Status {
+    *claim = claim_of(session->owner(), session->generation());
+    return Ok{};
+  });
+}
+
+shardkeep_code shardkeep_set_token(shardkeep_client* client, const char* token,
+                                   shardkeep_error* error) {
+  return run(error, {{"client", client != nullptr}, {"token", token != nullptr}},
+             [&] { return client->set_token(token); });
+}
+
+shardkeep_code shardkeep_release(shardkeep_session* session, shardkeep_error* error) {
+  return on_session(session, kNothingElse, error, [&] { return session->release(); });
+}
+
+shardkeep_code shardkeep_await_changes(shardkeep_session* session, uint32_t timeout_ms,
+                                       void (*each)(uint32_t index, void* context), void* context,
+                                       shardkeep_changes* changes, shardkeep_error* error) {
+  if (changes != nullptr) *changes = {};
+  return on_session(session, {"changes", changes != nullptr}, error, [&]() -> Status {
+    const auto found = session->await_changes(std::chrono::milliseconds(timeout_ms));
+    return hand_out_changes(found, each, context, changes);
+  });
+}
+
+shardkeep_code shardkeep_owned_by(shardkeep_client* client, const char* const* owners, size_t count,
+                                  void (*each)(const char* name, const shardkeep_claim* claim,
+                                               void* context),
+                                  void* context, shardkeep_error* error) {
+  const Needed given = buffer("owners", static_cast<const void*>(owners), count);
+  return run(error, {{"client", client != nullptr}, given, {"each", each != nullptr}},
+             [&]() -> Status {
+               std::vector<std::string> labels;
+               for (const char* owner : std::span(owners, count)) labels.push_back(text(owner));
+               const auto claims = client->owned_by(std::move(labels));
+               if (!claims) return claims.error();
+               for (const Claim& found : *claims) {
+                 const shardkeep_claim claim = claim_of(found.owner, found.generation);
+                 if (found.name.find('\0') == std::string::npos)
+                   each(found.name.c_str(), &claim, context);
+               }
+               return Ok{};
+             });
 }
 
 shardkeep_code shardkeep_open(shardkeep_client* client, const char* name, bool touch,
@@ -233,10 +229,7 @@ shardkeep_code shardkeep_truncate(shardkeep_session* session, uint32_t blocks,
 shardkeep_code shardkeep_read(shardkeep_session* session, uint32_t index, void* into,
                               size_t capacity, size_t* size, shardkeep_error* error) {
   return on_session(session, buffer("into", into, capacity), error, [&]() -> Status {
-    const Result<Block> block = session->read_into(index, bytes_at(into, capacity));
-    if (!block) return block.error();
-    if (size != nullptr) *size = block->data.size();
-    return Ok{};
+    return hand_out_size(session->read_into(index, bytes_at(into, capacity)), size);
   });
 }
 
@@ -244,22 +237,14 @@ shardkeep_code shardkeep_restore(shardkeep_session* session, uint32_t first, uin
                                  void* into, size_t capacity, size_t* size,
                                  shardkeep_error* error) {
   return on_session(session, buffer("into", into, capacity), error, [&] {
-    RestoreOptions options{.first = first};
-    if (end != SHARDKEEP_END) options.end = end;
-    return hand_out(session->restore(bytes_at(into, capacity), std::move(options)), size);
+    return hand_out(session->restore(bytes_at(into, capacity), restore_options(first, end)), size);
   });
 }
 
 shardkeep_code shardkeep_append_batch(shardkeep_session* session, shardkeep_block* blocks,
                                       size_t count, shardkeep_error* error) {
   return on_batch(session, blocks, count, error, [&](std::span<shardkeep_block> given) {
-    std::vector<BlockToAppend> batch;
-    for (const shardkeep_block& block : given) {
-      WriteOptions options = write_options(&block.options);
-      batch.push_back(
-          {bytes_at(block.data, block.size), std::move(options.name), options.critical});
-    }
-    Results<uint32_t> results = session->append_batch(std::move(batch));
+    Results<uint32_t> results = session->append_batch(to_append(given));
     for (size_t at = 0; at < given.size(); ++at) {
       if (results[at]) given[at].index = *results[at];
     }
@@ -282,18 +267,84 @@ shardkeep_code shardkeep_read_batch(shardkeep_session* session, shardkeep_block*
   });
 }
 
+shardkeep_code shardkeep_commit(shardkeep_session* session, uint32_t truncate,
+                                shardkeep_block* writes, size_t write_count,
+                                shardkeep_block* appends, size_t append_count,
+                                shardkeep_error* error) {
+  const std::span to_write = blocks_at(writes, write_count);
+  const std::span to_add = blocks_at(appends, append_count);
+  const auto code = run(error,
+                        {{"session", session != nullptr},
+                         buffer("writes", writes, write_count),
+                         buffer("appends", appends, append_count)},
+                        [&]() -> Status {
+                          Result<Commit> changes = to_commit(truncate, to_write, to_add);
+                          if (!changes) return changes.error();
+                          return hand_out_indexes(session->commit(*std::move(changes)), to_add);
+                        });
+  for (shardkeep_block& block : to_write) block.code = code;
+  for (shardkeep_block& block : to_add) block.code = code;
+  return code;
+}
+
+shardkeep_code shardkeep_take_snapshot(shardkeep_session* session, const char* label,
+                                       uint32_t keep_last, shardkeep_snapshot* snapshot,
+                                       shardkeep_error* error) {
+  return on_session(session, {"snapshot", snapshot != nullptr}, error, [&]() -> Status {
+    return hand_out_snapshot(session->snapshot(snapshot_options(label, keep_last)), snapshot);
+  });
+}
+
+shardkeep_code shardkeep_rewind(shardkeep_session* session, const shardkeep_snapshot* snapshot,
+                                shardkeep_error* error) {
+  return on_session(session, {"snapshot", snapshot != nullptr}, error,
+                    [&] { return session->rewind(snapshot_in(*snapshot)); });
+}
+
+shardkeep_code shardkeep_fork(shardkeep_client* client, const shardkeep_snapshot* snapshot,
+                              const char* name, const char* owner,
+                              const shardkeep_create_options* options, shardkeep_session** session,
+                              shardkeep_error* error) {
+  return open_with(client, name, session, error, [&]() -> Result<Session> {
+    if (snapshot == nullptr) return no_snapshot_given();
+    return client->fork(snapshot_in(*snapshot), name, create_options(options, owner));
+  });
+}
+
+shardkeep_code shardkeep_open_snapshot(shardkeep_client* client, const shardkeep_snapshot* snapshot,
+                                       shardkeep_session** session, shardkeep_error* error) {
+  return open_with(client, /*name=*/"", session, error, [&]() -> Result<Session> {
+    if (snapshot == nullptr) return no_snapshot_given();
+    return client->open_snapshot(snapshot_in(*snapshot));
+  });
+}
+
+shardkeep_code shardkeep_snapshots(shardkeep_client* client, const char* name,
+                                   void (*each)(const shardkeep_snapshot* snapshot, void* context),
+                                   void* context, shardkeep_error* error) {
+  const Needed named{"name", name != nullptr};
+  return run(error, {{"client", client != nullptr}, named, {"each", each != nullptr}},
+             [&]() -> Status {
+               const auto snapshots = client->snapshots(name);
+               if (!snapshots) return snapshots.error();
+               for (const Snapshot& snapshot : *snapshots) {
+                 const shardkeep_snapshot converted = snapshot_for_c(snapshot);
+                 each(&converted, context);
+               }
+               return Ok{};
+             });
+}
+
+shardkeep_code shardkeep_drop(shardkeep_client* client, const shardkeep_snapshot* snapshot,
+                              shardkeep_error* error) {
+  return run(error, {{"client", client != nullptr}, {"snapshot", snapshot != nullptr}},
+             [&] { return client->drop(snapshot_in(*snapshot)); });
+}
+
 shardkeep_code shardkeep_size(shardkeep_session* session, uint32_t* blocks, uint64_t* bytes,
                               shardkeep_error* error) {
-  return on_session(session, kNothingElse, error, [&]() -> Status {
-    if (session->process != process_id()) return inherited_error();
-    if (blocks != nullptr) *blocks = session->size();
-    if (bytes == nullptr) return Ok{};
-    const auto infos = session->list();
-    if (!infos) return infos.error();
-    *bytes = 0;
-    for (const BlockInfo& info : *infos) *bytes += info.size;
-    return Ok{};
-  });
+  return on_session(session, kNothingElse, error,
+                    [&] { return hand_out_sizes(*session, blocks, bytes); });
 }
 
 shardkeep_code shardkeep_find(shardkeep_session* session, const char* name, uint32_t* index,

@@ -6,6 +6,7 @@
 #include <csignal>
 #include <tuple>
 
+#include "app/client/settings.h"
 #include "io/crypto/token.h"
 #include "io/net/dial.h"
 
@@ -87,13 +88,20 @@ Client::Impl::Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout
                    const Credentials& credentials, LoopOptions options)
     : timeout_(timeout),
       prefix_(claims_in(credentials.token).value_or(Claims{}).prefix()),
+      is_secure_(credentials.tls != nullptr),
+      token_(credentials.token),
       quota_bytes_(claims_in(credentials.token).value_or(Claims{}).quota_bytes),
       core_(std::make_shared<Core>(std::move(seeds), credentials, options)),
       thread_([core = core_] {
         pthread_setname_np(pthread_self(), "shardkeep");
         ignore_signals_on_this_thread();
+        const std::jthread reserving = net::reserve_descriptors_aside();
         core->loop.run();
-      }) {}
+      }) {
+  post([core = core_.get(), claims = claims_in(credentials.token).value_or(Claims{})] {
+    core->context.may_write = !claims.is_read_only;
+  });
+}
 
 Client::Impl::~Impl() {
   if (is_inherited()) {
@@ -104,11 +112,47 @@ Client::Impl::~Impl() {
   is_own_thread() ? thread_.detach() : thread_.join();
 }
 
+void Client::Impl::report_slow_calls(Duration slow_after,
+                                     std::function<void(const SlowCall&)> report) {
+  SlowCalls& calls = core_->slow_calls.emplace(context().runtime.clock, slow_after);
+  core_->on_slow_call = std::move(report);
+  context().peers.watch_requests(std::bind_front(&SlowCalls::watch, &calls));
+}
+
+void Client::Impl::on_call_ended(const char* kind, Time began, std::optional<ErrorCode> error,
+                                 const std::string& session, const wire::Manifest* manifest) {
+  call_times().add(kind, now() - began, !error);
+  if (!core_->slow_calls || kind == std::string_view("await_changes")) return;
+  std::optional<SlowCall> slow = core_->slow_calls->explain(began, full_name(session), manifest);
+  if (!slow) return;
+  slow->call = kind;
+  slow->session = session;
+  slow->error = error;
+  core_->on_slow_call(*slow);
+}
+
 void Client::Impl::cancel(uint64_t id) {
   const auto call = core_->calls.extract(id);
   if (call.empty()) return;
+  const Doubt doubt = call.mapped().work->doubt();
   call.mapped().work = nullptr;
-  call.mapped().fail(call.mapped().if_cancelled);
+  call.mapped().fail(doubt.apply(Error{ErrorCode::kUnavailable, "the call was cancelled"}));
+}
+
+Status Client::Impl::check_successor(const std::string& token) const {
+  const std::optional<Claims> claims = claims_in(token);
+  if (!claims) return not_a_token_error();
+  if (!is_secure_) return token_in_the_clear_error();
+  if (claims->prefix() == prefix_) return Ok{};
+  return Error{ErrorCode::kDenied, "a client stays with its tenant: connect again with that token"};
+}
+
+void Client::Impl::use_token(const std::string& token) {
+  const Claims claims = claims_in(token).value_or(Claims{});
+  token_ = token;
+  quota_bytes_ = claims.quota_bytes;
+  context().may_write = !claims.is_read_only;
+  core_->loop.set_token(token);
 }
 
 // Every call begins by asking a question, so one that no node has answered has changed nothing.

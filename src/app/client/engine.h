@@ -1,16 +1,19 @@
 // The thread on which a client's core runs, and how other threads pass work to it and wait for it.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <future>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <set>
 #include <string>
 #include <thread>
 
 #include "app/client/call_times.h"
 #include "app/client/process_id.h"
+#include "app/client/slow_calls.h"
 #include "core/session/handle.h"
 #include "io/net/event_loop.h"
 #include "shardkeep/client.h"
@@ -21,6 +24,11 @@ namespace shardkeep {
 
 Error inherited_error();
 std::optional<Recovered> recovery_in(const wire::Manifest& manifest);
+
+template <typename T>
+std::optional<ErrorCode> failure_in(const Result<T>& result) {
+  return result ? std::nullopt : std::optional(result.error().code);
+}
 
 // A caller who does not care for the outcome may pass an empty callback.
 template <typename Outcome>
@@ -38,14 +46,17 @@ struct Client::Impl {
   // These are for the client's own thread.
   Context& context() { return core_->context; }
   CallTimes& call_times() { return core_->call_times; }
+  void report_slow_calls(Duration slow_after, std::function<void(const SlowCall&)> report);
+  // Counts a call that ends now, and reports it if it was slow. `session` is the caller's name.
+  void on_call_ended(const char* kind, Time began, std::optional<ErrorCode> error,
+                     const std::string& session, const wire::Manifest* manifest = nullptr);
   Time now() { return context().runtime.clock.now(); }
   // Keeps an operation alive until its callback runs or it is cancelled.
   template <typename T, typename Start>
-  void run(uint64_t id, const Error& if_cancelled, Callback<T> done, Start start) {
+  void run(uint64_t id, Callback<T> done, Start start) {
     if (core_->closed) return done(Error{ErrorCode::kInvalid, "the client is closed"});
     Running& call = core_->calls[id];
     call.fail = done;
-    call.if_cancelled = if_cancelled;
     call.work = start([core = core_.get(), id, done = std::move(done)](Result<T> result) {
       const auto finished = core->calls.extract(id);
       done(std::move(result));
@@ -53,6 +64,10 @@ struct Client::Impl {
     watch_seeds();
   }
   void cancel(uint64_t id);
+  // Why the token cannot take the place of the present one, if that is plain without a node.
+  Status check_successor(const std::string& token) const;
+  const std::string& token() const { return token_; }
+  void use_token(const std::string& token);
   // Makes `close` close this handle too.
   void adopt(std::shared_ptr<Handle> handle) { core_->handles.insert(std::move(handle)); }
   void close();
@@ -62,6 +77,10 @@ struct Client::Impl {
   const std::string& prefix() const { return prefix_; }
   std::string full_name(const std::string& name) const {
     return name.empty() ? "" : prefix_ + name;
+  }
+  Snapshot full_name(Snapshot snapshot) const {
+    snapshot.session = full_name(snapshot.session);
+    return snapshot;
   }
   std::string short_name(const std::string& name) const {
     return name.starts_with(prefix_) ? name.substr(prefix_.size()) : name;
@@ -112,9 +131,8 @@ struct Client::Impl {
 
  private:
   struct Running {
-    Pending work;
+    PendingCall work;
     std::function<void(Error)> fail;
-    Error if_cancelled;
   };
 
   struct Core {
@@ -124,6 +142,8 @@ struct Client::Impl {
           context(loop.runtime(), loop.transport(), std::move(seeds)) {}
     const std::vector<Address> seeds;
     EventLoop loop;
+    std::optional<SlowCalls> slow_calls;
+    std::function<void(const SlowCall&)> on_slow_call;
     Context context;
     CallTimes call_times;
     std::map<uint64_t, Running> calls;
@@ -137,7 +157,9 @@ struct Client::Impl {
   const pid_t process_ = process_id();
   const std::chrono::milliseconds timeout_;
   const std::string prefix_;
-  const uint64_t quota_bytes_;
+  const bool is_secure_;
+  std::string token_;  // Only for the client's thread.
+  std::atomic<uint64_t> quota_bytes_;
   std::atomic<uint64_t> next_call_ = 0;
   // Shared with the thread, because the last reference to the client may be dropped there.
   std::shared_ptr<Core> core_;
@@ -166,6 +188,10 @@ struct Session::Impl {
     if (batches_failing == 0) failures_reported = handle->failures_reported();
     last_size = handle->log().table().shown_size();
     last_ttl = handle->options().ttl;
+    last_generation = handle->generation();
+    const std::string& label = handle->label();
+    const std::lock_guard lock(last_owner_mutex);
+    last_owner_bytes = label.copy(last_owner.data(), last_owner.size());
   }
 
   const std::shared_ptr<Client::Impl> client;
@@ -173,10 +199,14 @@ struct Session::Impl {
   const uint64_t created_s;
   const std::optional<Recovered> recovered;
   const SessionOptions first_options;
-  // The child of a fork answers from these two, because the handle may be in the middle of a
-  // change.
+  // The child of a fork answers from these, because the handle may be in the middle of a change.
+  // The generation and the label always come from here, since the client's thread may be busy.
   std::atomic<uint32_t> last_size;
   std::atomic<std::chrono::milliseconds> last_ttl;
+  std::atomic<uint64_t> last_generation;
+  std::mutex last_owner_mutex;
+  std::array<char, kMaxOwnerBytes> last_owner{};
+  size_t last_owner_bytes = 0;
   // Calls of many writes, of which one has failed while others have yet to end. Until their
   // callbacks run, that failure does not count as reported.
   size_t batches_failing = 0;

@@ -17,7 +17,9 @@ using boost::endian::little_uint64_t;
 
 // As in PNG, a program that takes the file for text changes some of these bytes.
 constexpr std::string_view kSignature = "\x89SKX\r\n\x1a\n";
+// The second is only for a forkable session, so that earlier releases can import all others.
 constexpr uint8_t kFormat = 1;
+constexpr uint8_t kFormatOfForkable = 2;
 constexpr char kHeader = 'H';
 constexpr char kBlock = 'B';
 constexpr char kEnd = 'E';
@@ -85,7 +87,8 @@ void Encoder::begin(const SessionOptions& options) {
                        static_cast<uint64_t>(options.ttl.count()),
                        static_cast<uint8_t>(options.evictable)};
   add(std::as_bytes(std::span(kSignature)));
-  add_frame(kHeader, kFormat, sizeof stored, checksum(bytes_of(stored)), {});
+  add_frame(kHeader, options.forkable ? kFormatOfForkable : kFormat, sizeof stored,
+            checksum(bytes_of(stored)), {});
   add(bytes_of(stored));
 }
 
@@ -161,12 +164,12 @@ Status Decoder::check_frame() {
   const auto frame = read_as<ExportFrame>(frame_);
   chain_ = chained(chain_, frame, std::as_bytes(std::span(name_)));
   if (chain_ != frame.chain) return damaged();
-  if (!options_ && frame.kind == kHeader && frame.flags > kFormat) {
+  if (!options_ && frame.kind == kHeader && frame.flags > kFormatOfForkable) {
     return Error{ErrorCode::kInvalid,
                  fmt::format("the export has format {}, which takes a later release", frame.flags)};
   }
   const bool is_header =
-      frame.kind == kHeader && frame.flags == kFormat && frame.data_bytes == sizeof(Options);
+      frame.kind == kHeader && frame.flags >= kFormat && frame.data_bytes == sizeof(Options);
   const bool is_block =
       frame.kind == kBlock && frame.flags <= 1 && frame.data_bytes <= kMaxBlockBytes;
   const bool is_end = frame.kind == kEnd && frame.flags == 0 && frame.data_bytes == 0;
@@ -178,7 +181,8 @@ Status Decoder::take_options(ByteView data) {
   const auto stored = read_as<Options>(data);
   if (stored.ttl_ms > uint64_t{INT64_MAX} || stored.evictable > 1) return damaged();
   options_ = {stored.critical_first, stored.critical_last,
-              std::chrono::milliseconds(stored.ttl_ms.value()), stored.evictable == 1};
+              std::chrono::milliseconds(stored.ttl_ms.value()), stored.evictable == 1,
+              read_as<ExportFrame>(frame_).flags == kFormatOfForkable};
   return Ok{};
 }
 

@@ -108,8 +108,9 @@ class Importer::Impl {
   }
 
   void create() {
-    const auto [first, last, ttl, evictable] = *decoder_.options();
-    const CreateOptions options{first, last, ttl, evictable, options_.timeout, /*draft=*/true};
+    const auto [first, last, ttl, evictable, forkable] = *decoder_.options();
+    CreateOptions options{first, last, ttl, evictable, options_.timeout, /*draft=*/true};
+    options.forkable = forkable;
     calls_[0] = client_.create_async(name_, options, [this](const Result<Session>& draft) {
       if (draft) pipeline_ = draft_.emplace(*draft).pipeline();
       on_ended(0, draft);

@@ -2,9 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "app/client/engine.h"
 #include "app/client/ready_blocks.h"
-#include "core/paxos/roll.h"
 #include "core/session/restore.h"
 
 namespace shardkeep {
@@ -28,15 +29,12 @@ Call post(const Shared& session, Start start) {
   });
 }
 
-template <typename T>
-bool has_succeeded(const Result<T>& result) {
-  return result.ok();
-}
+using shardkeep::failure_in;
 
 // The counters take a batch as one call, which fails if any block does.
 template <typename T>
-bool has_succeeded(const Results<T>& results) {
-  return results.status().ok();
+std::optional<ErrorCode> failure_in(const Results<T>& results) {
+  return failure_in(results.status());
 }
 
 template <typename T>
@@ -68,8 +66,8 @@ Call launch(const Shared& session, const char* kind, Timeout timeout,
   return post(session, [=, done = std::move(done), start = std::move(start)](Handle& handle) {
     start(handle, session->client->timeout_or_default(timeout),
           [session, kind, done, began = session->client->now()](Outcome outcome) {
-            session->client->call_times().add(kind, session->client->now() - began,
-                                              has_succeeded(outcome));
+            session->client->on_call_ended(kind, began, failure_in(outcome), session->name,
+                                           &session->handle->log().manifest());
             session->on_call_ended();
             done(std::move(outcome));
           });
@@ -188,13 +186,6 @@ Results<T> wait_for_batch(const Shared& session, size_t blocks, Start start) {
   return results ? *std::move(results) : failed_batch<T>(blocks, results.error());
 }
 
-Error report_hidden(Handle& handle, const std::vector<uint32_t>& blocks) {
-  handle.seek_missing_headers();
-  return {handle.log().loss_of(blocks),
-          fmt::format("block {} is lost together with its size, class and name", blocks.front()),
-          blocks};
-}
-
 }  // namespace
 
 struct BlockStream::Impl {
@@ -292,6 +283,43 @@ Call Session::truncate_async(uint32_t blocks, EditOptions options, Callback<Trun
                 });
 }
 
+Call Session::commit_async(Commit changes, EditOptions options, Callback<Committed> done) {
+  const Joining join(*impl_, options.pipeline);
+  const auto commit = std::make_shared<const Commit>(std::move(changes));
+  const auto start = [commit, join](Handle& handle, Duration limit, auto end) {
+    const auto on_length = [commit, &handle, end](const Result<uint32_t>& length) {
+      if (!length) return end(length.error());
+      std::vector<uint32_t> indexes(commit->appends.size());
+      std::iota(indexes.begin(), indexes.end(), *length - indexes.size());
+      end(Committed{std::move(indexes), !commit->truncate || handle.is_window_protected()});
+    };
+    handle.change(join(change_of(*commit)), limit, on_length);
+  };
+  return launch(impl_, "commit", options.timeout, std::move(done), start);
+}
+
+Call Session::snapshot_async(SnapshotOptions options, Callback<Snapshot> done) {
+  const Change barrier = Joining(*impl_, options.pipeline)({.kind = Kind::kNothing});
+  Callback<Snapshot> shorten = [name = impl_->name,
+                                done = or_nothing(std::move(done))](auto taken) {
+    if (taken) taken->session = name;
+    done(std::move(taken));
+  };
+  return launch(impl_, "snapshot", options.timeout, std::move(shorten),
+                [barrier, options](Handle& handle, Duration limit, auto end) {
+                  handle.snapshot(options, limit, std::move(end), barrier);
+                });
+}
+
+Call Session::rewind_async(const Snapshot& to, EditOptions options, Callback<Ok> done) {
+  const Change in_line = Joining(*impl_, options.pipeline)({});
+  return launch(
+      impl_, "rewind", options.timeout, without_index(std::move(done)),
+      [to = impl_->client->full_name(to), in_line](Handle& handle, Duration limit, auto end) {
+        handle.rewind(to, limit, std::move(end), in_line);
+      });
+}
+
 Call Session::await_protection_async(Timeout timeout, Callback<Ok> done) {
   return launch(impl_, "await_protection", timeout, std::move(done),
                 [](Handle& handle, Duration limit, auto end) {
@@ -308,6 +336,12 @@ Call Session::set_ttl_async(std::chrono::milliseconds ttl, Timeout timeout, Call
                 [ttl](Handle& handle, Duration limit, auto end) {
                   handle.set_ttl(ttl, limit, std::move(end));
                 });
+}
+
+Call Session::release_async(Timeout timeout, Callback<Ok> done) {
+  return launch(
+      impl_, "release", timeout, std::move(done),
+      [](Handle& handle, Duration limit, auto end) { handle.release(limit, std::move(end)); });
 }
 
 Call Session::publish_async(PublishOptions options, Callback<Ok> done) {
@@ -368,6 +402,13 @@ Call Session::refresh_async(Timeout timeout, Callback<Ok> done) {
       [](Handle& handle, Duration limit, auto end) { handle.refresh(limit, std::move(end)); });
 }
 
+Call Session::await_changes_async(Timeout timeout, Callback<std::optional<Changes>> done) {
+  return launch(impl_, "await_changes", timeout, std::move(done),
+                [](Handle& handle, Duration limit, auto end) {
+                  handle.await_changes(limit, std::move(end));
+                });
+}
+
 Call Session::await_listing_async(Timeout timeout, Callback<Ok> done) const {
   done = or_nothing(std::move(done));
   if (impl_->client->is_inherited()) {
@@ -423,6 +464,20 @@ Result<Truncation> Session::truncate(uint32_t blocks, EditOptions options) {
                                     [&](auto done) { truncate_async(blocks, options, done); });
 }
 
+Result<Committed> Session::commit(Commit changes, EditOptions options) {
+  return wait_for_write<Committed>(
+      impl_, options, [&](auto done) { commit_async(std::move(changes), options, done); });
+}
+
+Result<Snapshot> Session::snapshot(SnapshotOptions options) {
+  return wait_for_write<Snapshot>(impl_, options,
+                                  [&](auto done) { snapshot_async(options, done); });
+}
+
+Status Session::rewind(const Snapshot& to, EditOptions options) {
+  return wait_for_write<Ok>(impl_, options, [&](auto done) { rewind_async(to, options, done); });
+}
+
 Status Session::await_protection(Timeout timeout) {
   return impl_->client->wait<Ok>([&](auto done) { await_protection_async(timeout, done); });
 }
@@ -433,6 +488,10 @@ Status Session::demote(uint32_t index, EditOptions options) {
 
 Status Session::set_ttl(std::chrono::milliseconds ttl, Timeout timeout) {
   return impl_->client->wait<Ok>([&](auto done) { set_ttl_async(ttl, timeout, done); });
+}
+
+Status Session::release(Timeout timeout) {
+  return impl_->client->wait<Ok>([&](auto done) { release_async(timeout, done); });
 }
 
 Status Session::publish(PublishOptions options) {
@@ -465,6 +524,11 @@ Status Session::refresh(Timeout timeout) {
   return impl_->client->wait<Ok>([&](auto done) { refresh_async(timeout, done); });
 }
 
+Result<std::optional<Changes>> Session::await_changes(Timeout timeout) {
+  return impl_->client->wait<std::optional<Changes>>(
+      [&](auto done) { await_changes_async(timeout, done); });
+}
+
 BlockStream Session::stream(Blocks which, StreamOptions options) {
   auto stream = std::make_shared<BlockStream::Impl>(impl_, options.timeout);
   stream->id =
@@ -480,68 +544,12 @@ BlockStream Session::blocks(StreamOptions options) {
   return stream(Blocks::kAll, std::move(options));
 }
 
-const std::string& Session::name() const { return impl_->name; }
-
-std::optional<std::chrono::sys_seconds> Session::created_at() const {
-  if (impl_->created_s == 0) return std::nullopt;
-  return std::chrono::sys_seconds(std::chrono::seconds(impl_->created_s));
-}
-
-SessionOptions Session::options() const {
-  if (!impl_->client->is_inherited())
-    return impl_->client->call([this] { return impl_->handle->options(); });
-  SessionOptions options = impl_->first_options;
-  options.ttl = impl_->last_ttl;
-  return options;
-}
-
-std::optional<Recovered> recovery_in(const wire::Manifest& manifest) {
-  if (manifest.recoveries() == 0) return std::nullopt;
-  return Recovered{manifest.recoveries(), blocks_kept_by_recovery(manifest),
-                   !manifest.recoveries_were_exact()};
-}
-
-std::optional<Recovered> Session::recovered() const { return impl_->recovered; }
-
-uint32_t Session::size() const {
-  if (impl_->client->is_inherited()) return impl_->last_size;
-  return impl_->client->call([this] { return impl_->handle->log().table().shown_size(); });
-}
-
-Result<BlockInfo> Session::info(uint32_t index) const {
-  if (const Status listed = await_listing(); !listed) return listed.error();
-  return impl_->client->call([&]() -> Result<BlockInfo> {
-    const Table& table = impl_->handle->log().table();
-    if (index >= table.shown_size()) return no_such_block(index, table.shown_size());
-    if (impl_->handle->log().shown_hides(index)) return report_hidden(*impl_->handle, {index});
-    return impl_->handle->info(index);
-  });
-}
-
-Result<std::vector<BlockInfo>> Session::list() const {
-  if (const Status listed = await_listing(); !listed) return listed.error();
-  return impl_->client->call([this]() -> Result<std::vector<BlockInfo>> {
-    const std::vector<uint32_t> hidden = impl_->handle->log().shown_hidden();
-    if (!hidden.empty()) return report_hidden(*impl_->handle, hidden);
-    const Table& table = impl_->handle->log().table();
-    std::vector<BlockInfo> blocks;
-    blocks.reserve(table.shown_size());
-    for (uint32_t index = 0; index < table.shown_size(); ++index) {
-      blocks.push_back(impl_->handle->info(index));
-    }
-    return blocks;
-  });
-}
-
-Result<uint32_t> Session::find(const std::string& block_name) const {
-  if (const Status listed = await_listing(); !listed) return listed.error();
-  return impl_->client->call([&] { return impl_->handle->find(block_name); });
-}
-
 void Session::close() {
   impl_->closed = true;
   if (impl_->client->is_own_thread()) {
     impl_->client->post([session = impl_] { session->handle->close(); });
+  } else if (impl_.use_count() == 1) {  // No call or stream is left to use a caller's buffer.
+    impl_->client->post([handle = impl_->handle] { handle->close(); });
   } else {
     impl_->client->call([this] { impl_->handle->close(); });
   }

@@ -27,16 +27,21 @@ struct NodeConfig {
   Address advertise;
   // Serves metrics, health and the status page. It is off because that port has no TLS. Set it
   // wherever nodes are monitored, or restarts wait for /readyz. The gain was not measured
-  // (journal/monitoring.md).
+  // (journal/decisions/operating/monitoring.md).
   Address http;
   std::string dir;
   std::string arena;
   uint64_t memory_bytes = 256 * kMiB;
   // With a disk, sessions outlive a power cut, and the arena is a cache. It is off because it needs
   // a folder and a size, and makes a write wait for two flushes. Set both wherever sessions are
-  // worth more than that (journal/disks.md).
+  // worth more than that (journal/decisions/disks/disks.md).
   std::string disk_dir;
   uint64_t disk_bytes = 0;
+  // Lets a start take the name without the member's folder, arena or disk, which saves a `forget`.
+  // It is off because a mistyped path or a missing volume then costs the member's data. Give it for
+  // one start if no member runs, and for good only where each boot wipes the drives. The gain was
+  // not measured (journal/decisions/membership/taking-a-name.md).
+  bool replace = false;
   std::vector<std::string> etcd = {"127.0.0.1:2379"};
   uint32_t tolerance = 0;
   uint32_t max_k = 0;
@@ -45,11 +50,11 @@ struct NodeConfig {
   // Turns on TLS, tokens and quotas. It is off because it needs certificates, which a cluster on
   // loopback can do without. Set it for any other. The gain is safety, and was not measured. At
   // dca1112 it made the p99 of resumes in storm-fast 1.18 to 1.40 times as long
-  // (journal/security.md and journal/performance-runs.md).
+  // (journal/decisions/tenants/security.md and journal/runs/performance-runs.md).
   std::string tls;  // The folder of credentials.
   // Lets a node without TLS listen beyond loopback, which saves the certificates and the cost
   // above. It is off because whoever reaches the node may then do anything. Turn it on only in a
-  // network where everybody is trusted (journal/security.md).
+  // network where everybody is trusted (journal/decisions/tenants/security.md).
   bool allow_insecure = false;
   std::string dscp;  // For parse_dscp.
   std::optional<int> nice;

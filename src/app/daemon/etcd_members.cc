@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "app/daemon/fatal_error.h"
+#include "app/daemon/local_etcd.h"
 #include "io/etcd/etcd.h"
 
 namespace shardkeep {
@@ -48,7 +49,9 @@ void EtcdMembers::open(const std::vector<std::string>& endpoints) {
     if (members_.contains(endpoint)) continue;
     auto client = etcd_member(loop_.io(), endpoint, tls_);
     if (!client) throw FatalError(client.error().code, "--etcd: " + client.error().message);
-    members_[endpoint].client = *std::move(client);
+    members_[endpoint].client = watched_if_local(loop_, endpoint, *std::move(client), [this] {
+      local_was_slow_at_ = loop_.runtime().clock.now();
+    });
   }
   listed_ = endpoints;
 }

@@ -22,6 +22,8 @@ class EtcdMembers {
 
   std::vector<Kv*> for_the_server();
   const std::vector<std::string>& listed() const { return listed_; }
+  // When a member on this host last answered slowly.
+  Time local_was_slow_at() const { return local_was_slow_at_; }
 
   // Follows the file until the result is destroyed, which must happen before the server is.
   [[nodiscard]] Pending follow(Server& server);
@@ -35,6 +37,9 @@ class EtcdMembers {
     }
     Pending compact(Revision before, Callback<Ok> done) override {
       return member->compact(before, std::move(done));
+    }
+    Pending size_in_use(Callback<uint64_t> done) override {
+      return member->size_in_use(std::move(done));
     }
 
     Kv* member;
@@ -56,6 +61,7 @@ class EtcdMembers {
   Tls* tls_;
   std::optional<WatchedFiles> file_;
   std::vector<std::string> listed_;
+  Time local_was_slow_at_ = Time::min();
   // All that were ever listed, because a client must outlive its calls. Only an operator adds any.
   std::map<std::string, Member> members_;
   std::list<Seat> seats_;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <iomanip>
 #include <sstream>
 
 #include "app/daemon/fatal_error.h"
@@ -60,6 +61,34 @@ uint64_t read_etcd_id(const std::filesystem::path& path) {
       fmt::format("{} is damaged: delete it, and the node takes etcd's present id", path.string()));
 }
 
+std::string text_of(const LastStart& last) {
+  std::ostringstream text;
+  text << std::quoted(last.where.disk) << '\n'
+       << std::quoted(last.where.arena) << '\n'
+       << fmt::format("{:016x}\n{:016x}\n{:016x}\n{:x}\n", last.where.boot,
+                      last.where.place_of_arena, raw(last.incarnation), last.handovers);
+  return text.str() + text_of_id(hash_of(text.str()));
+}
+
+// Releases up to 0.3 did not write it.
+std::optional<LastStart> read_last_start(const std::filesystem::path& path) {
+  if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return std::nullopt;
+  std::ifstream file(path);
+  if (!file) throw FatalError(file_error("read", path));
+  std::stringstream text;
+  text << file.rdbuf();
+  LastStart last;
+  uint64_t incarnation = 0;
+  text >> std::quoted(last.where.disk) >> std::quoted(last.where.arena) >> std::hex >>
+      last.where.boot >> last.where.place_of_arena >> incarnation >> last.handovers;
+  last.incarnation = Incarnation{incarnation};
+  if (text_of(last) == text.str()) return last;
+  throw FatalError(ErrorCode::kInvalid,
+                   fmt::format("{} is damaged: delete it, and start the node with its usual "
+                               "--arena and --disk-dir",
+                               path.string()));
+}
+
 File locked(const std::filesystem::path& folder) {
   or_throw(make_directories(folder));
   File lock = or_throw(File::open(folder, O_RDONLY | O_DIRECTORY));
@@ -81,7 +110,8 @@ IdentityFile::IdentityFile(const std::filesystem::path& folder, Random& random)
   if (access(path_.c_str(), F_OK) != 0 && errno == ENOENT)
     or_throw(save({.node = random.id<NodeId>()}));
   record_ = read_record(path_);
-  // One that has outlived its node-id belongs to an earlier node.
+  // Files that have outlived their node-id belong to an earlier node.
+  if (!record_.is_blank()) record_.last_start = read_last_start(folder / "last-start");
   if (record_.cluster_id != ClusterId{}) record_.etcd_id = read_etcd_id(folder / "etcd-id");
 }
 
@@ -99,6 +129,12 @@ Status IdentityFile::write(const IdentityRecord& record) {
     if (Status written = replace_file(path, text_of_id(record.etcd_id), kPrivateIfNew); !written)
       return written;
   }
+  if (record.last_start != record_.last_start) {
+    const auto path = path_.parent_path() / "last-start";
+    if (Status written = replace_file(path, text_of(*record.last_start), kPrivateIfNew); !written)
+      return written;
+  }
+  if (text_of(record) == text_of(record_)) return Ok{};
   return replace_file(path_, text_of(record), kPrivateIfNew);
 }
 

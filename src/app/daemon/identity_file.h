@@ -1,7 +1,8 @@
 // All that a node keeps on disk: the record of its identity, in the file `node-id` of its folder.
 // The first line is the id, which is drawn at the first start. The name, the rack, the cluster's
 // name, the cluster's id and a checksum follow, one on each line. That file has no room for
-// additions, so etcd's own id is in the file `etcd-id` beside it.
+// additions, so etcd's own id is in the file `etcd-id` beside it, and what the next start must
+// bring in `last-start`.
 #pragma once
 
 #include <filesystem>

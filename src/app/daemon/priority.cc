@@ -11,18 +11,27 @@
 #include <system_error>
 
 #include "app/daemon/fatal_error.h"
+#include "io/net/worker_pool.h"
 
 namespace shardkeep {
 namespace {
 
-// This weighs nine ordinary threads (journal/scheduler.md).
+// This weighs nine ordinary threads (journal/decisions/flow/scheduler.md).
 constexpr int kNiceWhenBusy = -10;
 // The verdict changes after so many looks in a row, which outlast the resumes of a few racks'
-// sessions (journal/bug-H7-others-latency.md). Cores are busy if idle for less than that share.
+// sessions (journal/bugs/flow/bug-H7-others-latency.md). Cores are busy if idle for less than that
+// share.
 constexpr Duration kLookPeriod = 250ms;
 constexpr int kLooksUntilBusy = 2;
 constexpr int kLooksUntilFree = 8;
 constexpr double kLeastIdleShare = 0.15;
+// etcd is quick again as soon as the nodes give way, so that is no sign that they may stop doing
+// so.
+constexpr Duration kGiveWayToEtcdFor = 10s;
+// On a busy machine, repair takes up to a third of a node's thread. So with more nodes than this it
+// can fill all cores, and would go ahead of their clients
+// (journal/runs/power-cut-with-cold-votes.md).
+constexpr size_t kMostNodesPerCore = 3;
 
 // Linux keeps the value for each thread, and a new thread has that of its parent.
 std::error_code renice(int nice) {
@@ -59,7 +68,13 @@ Ticks read_ticks() {
 
 class CoreWatch final : public Operation {
  public:
-  explicit CoreWatch(Clock& clock) : clock_(clock) { look(); }
+  CoreWatch(Clock& clock, std::function<Time()> etcd_was_slow_at,
+            std::function<size_t()> nodes_here)
+      : clock_(clock),
+        etcd_was_slow_at_(std::move(etcd_was_slow_at)),
+        nodes_here_(std::move(nodes_here)) {
+    look();
+  }
 
  private:
   void look() {
@@ -67,16 +82,26 @@ class CoreWatch final : public Operation {
     const Ticks before = std::exchange(ticks_, read_ticks());
     const bool seems_busy = ticks_.idle - before.idle < kLeastIdleShare * (ticks_.all - before.all);
     dissents_ = seems_busy == is_busy_ ? 0 : dissents_ + 1;
-    if (dissents_ < (is_busy_ ? kLooksUntilFree : kLooksUntilBusy)) return;
-    is_busy_ = seems_busy;
-    dissents_ = 0;
-    if (renice(is_busy_ ? kNiceWhenBusy : 0)) timer_ = nullptr;
+    if (dissents_ >= (is_busy_ ? kLooksUntilFree : kLooksUntilBusy)) {
+      is_busy_ = seems_busy;
+      dissents_ = 0;
+    }
+    const int nice = is_busy_ && !must_give_way() ? kNiceWhenBusy : 0;
+    if (std::exchange(nice_, nice) != nice && renice(nice)) timer_ = nullptr;
+  }
+
+  bool must_give_way() const {
+    return etcd_was_slow_at_() > clock_.now() - kGiveWayToEtcdFor ||
+           nodes_here_() > kMostNodesPerCore * net::usable_cores();
   }
 
   Clock& clock_;
+  const std::function<Time()> etcd_was_slow_at_;
+  const std::function<size_t()> nodes_here_;
   Ticks ticks_ = read_ticks();
   bool is_busy_ = false;
   int dissents_ = 0;
+  int nice_ = 0;
   Pending timer_;
 };
 
@@ -90,9 +115,10 @@ void set_nice(int nice) {
   }
 }
 
-Pending go_first_while_busy(Clock& clock) {
+Pending go_first_while_busy(Clock& clock, std::function<Time()> etcd_was_slow_at,
+                            std::function<size_t()> nodes_here) {
   if (getpriority(PRIO_PROCESS, 0) != 0) return nullptr;
-  return std::make_unique<CoreWatch>(clock);
+  return std::make_unique<CoreWatch>(clock, std::move(etcd_was_slow_at), std::move(nodes_here));
 }
 
 }  // namespace shardkeep

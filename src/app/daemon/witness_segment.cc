@@ -84,7 +84,11 @@ bool is_orphaned(const Segment& segment) {
   const std::string path(segment.path.data(), strnlen(segment.path.data(), segment.path.size()));
   if (inode_at(path.substr(0, segment.mount_path_bytes)) != segment.mount) return false;
   const std::optional<Inode> there = inode_at(path);
-  return there ? *there != segment.arena : errno == ENOENT;
+  if (!there && errno != ENOENT) return false;
+  // Another file system may be mounted over the arena's folder, for this process alone.
+  fs::path seen = path;
+  while (!inode_at(seen) && seen.has_relative_path()) seen = seen.parent_path();
+  return there != segment.arena && inode_at(seen).value_or(Inode()).device == segment.arena.device;
 }
 
 // `path` is absolute, and has no symbolic links.

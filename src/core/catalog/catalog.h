@@ -10,6 +10,7 @@
 #include "base/ids.h"
 #include "core/catalog/founding.h"
 #include "core/catalog/kv_client.h"
+#include "core/catalog/landmarks.h"
 #include "core/catalog/recent_values.h"
 #include "wire/cluster.pb.h"
 #include "wire/epoch.pb.h"
@@ -35,7 +36,8 @@ enum class Consistency : uint8_t {
   // after a pause. The only kind on which memory may be freed.
   kProven,
   // As sure as that, for a caller that is waiting: it passes through etcd's log as a write does,
-  // but changes nothing. It works on a full etcd too.
+  // but changes nothing. It works on a full etcd too. A release of etcd that has mended its stale
+  // reads is spared the entry.
   kLogged,
 };
 
@@ -77,8 +79,10 @@ class Catalog {
   };
   using Edit = std::function<std::optional<Change>(const Item&)>;
 
+  // Nothing is changed, and only kAnyCopy reads succeed, before etcd has shown the landmarks of the
+  // node's last run.
   Catalog(Runtime runtime, std::vector<Kv*> members, std::string_view cluster_name,
-          CatalogStamp known = {});
+          CatalogStamp known = {}, const Landmarks& landmarks = {});
 
   // Waits until etcd has this cluster, with an alarm while it has none or another. It finishes at
   // once if the stamp that it was given has a cluster. Until then every other call fails.
@@ -98,6 +102,10 @@ class Catalog {
   uint64_t fleet_size() const { return client_.fleet_size(); }
 
   CatalogStamp stamp() const { return stamp_; }
+  // Store them with the stamp. Those of the last run stay until etcd has shown them.
+  const Landmarks& landmarks() const { return unchecked_ ? *unchecked_ : landmarks_; }
+  // Takes each that is later than the one it has.
+  void note(const Landmarks& landmarks);
 
   // Empty, or why this etcd is not trusted. From then on only kAnyCopy reads can succeed.
   const std::string& alarm() const { return alarm_; }
@@ -105,11 +113,14 @@ class Catalog {
   const std::string& compaction_alarm() const { return compaction_alarm_; }
   // Raises the alarm that etcd was rolled back, for a caller that finds a committed change undone.
   Error went_back(std::string what);
+  Error lost_change(Revision changed_at);
 
   // Runs, in the middle of other work, whenever a reply shows that etcd is in a later epoch. Every
   // call fails so until `enter_later_epoch`, before which all operations must have been cancelled.
   void on_later_epoch(std::function<void()> seen) { on_later_epoch_ = std::move(seen); }
   void enter_later_epoch();
+  // Likewise for a cluster of another wire version, whose calls fail until that has been raised.
+  void on_other_wire_version(std::function<void()> seen) { on_other_version_ = std::move(seen); }
   // See wire::AcceptRollback. It works in spite of the alarm.
   [[nodiscard]] Pending accept_rollback(const wire::AcceptRollback& request,
                                         Callback<wire::Accepted> done);
@@ -124,9 +135,10 @@ class Catalog {
   // Reads, edits and swaps, and repeats that while other writers get in between. The change is not
   // applied if the edit returns nothing or `also_if` fails. After an error it may still be applied
   // later. The first edit may see a stale value, but the last one never does. With `patience`, it
-  // may wait that long to share a transaction (clerks.h).
+  // may wait that long to share a transaction (clerks.h). If the key `is_likely_absent`, the first
+  // edit may be shown it as absent without a read.
   [[nodiscard]] Pending update(std::string key, Edit edit, Urgency urgency, Callback<Outcome> done,
-                               Duration patience = {});
+                               Duration patience = {}, bool is_likely_absent = false);
 
   // For a value that may be damaged, which then reads as empty. The read passes through etcd's log.
   [[nodiscard]] Pending get_even_if_damaged(std::string key, Callback<Item> done);
@@ -152,9 +164,15 @@ class Catalog {
   [[nodiscard]] Pending read(KvTxn txn, Callback<KvReply> done);
   [[nodiscard]] Pending run(KvTxn txn, Urgency urgency, Callback<KvReply> done,
                             Duration patience = {});
+  [[nodiscard]] Pending send(KvTxn txn, Urgency urgency, Callback<KvReply> done, Duration patience);
+  [[nodiscard]] Pending read_with_landmarks(KvTxn txn, Urgency urgency, Callback<KvReply> done);
+  // compacting.cc
   void compact_by_chance(const KvTxn& txn);
+  void count_a_win(uint64_t wins_needed);
   void compact(std::string_view counter);
+
   Status check_reply(const KvReply& reply, bool wrote, Revision floor);
+  Error refuse_version(uint32_t version);
   void note_pace();
   Error raise_alarm(std::string what);
 
@@ -166,10 +184,14 @@ class Catalog {
   std::string name_;
   CatalogStamp stamp_;
   CatalogStamp later_;  // What the last reply of a later epoch has shown.
+  Landmarks landmarks_;
+  std::optional<Landmarks> unchecked_;
   std::function<void()> on_later_epoch_ = [] {};
+  std::function<void()> on_other_version_ = [] {};
   RecentValues recent_;
   std::string alarm_;
   Pending rollback_check_;
+  Pending winning_lot_;
   Pending compaction_;
   std::string compaction_alarm_;
 };

@@ -1,5 +1,6 @@
 // Delays that grow with the number of members, or with the damage. One event can send every node to
-// etcd at the same instant, and etcd is no faster in a larger cluster (journal/fleet.md).
+// etcd at the same instant, and etcd is no faster in a larger cluster
+// (journal/decisions/repair/fleet.md).
 #pragma once
 
 #include "base/runtime.h"

@@ -1,7 +1,7 @@
 // How a cluster comes to be (R15). Only `shardkeep found` does this, and never a node.
 //
 // The keys, under shardkeep/<cluster name>/:
-//   id         the cluster's id, and after a rollback its epoch (epoch_record.h)
+//   id         the wire version, the cluster's id, and after a rollback its epoch (epoch_record.h)
 //   <id>/...   everything else, so a node that is pointed at the wrong etcd can harm nothing there
 #pragma once
 
@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "core/catalog/epoch_record.h"
 #include "core/catalog/kv.h"
 #include "wire/cluster.pb.h"
 
@@ -18,8 +19,6 @@ inline constexpr std::string_view kSettingsKey = "settings";
 
 std::string id_key(std::string_view cluster_name);
 std::string key_prefix(std::string_view cluster_name, ClusterId cluster);
-// From a read of `id_key`. Zero if there is none, or if it is damaged.
-ClusterId cluster_in(const KvPage& page);
 
 struct Founding {
   std::string name;

@@ -34,6 +34,10 @@ class RecentValues {
     return found != values_.end() && found->noted > noted_since ? &*found : nullptr;
   }
 
+  bool has_any(Time noted_since) const {
+    return !values_.empty() && values_.back().noted > noted_since;
+  }
+
  private:
   std::deque<Value> values_;  // Oldest first.
 };

@@ -6,7 +6,7 @@
 
 namespace shardkeep {
 
-// Calls to etcd (kv_client.cc; journal/etcd-client.md has the measurements).
+// Calls to etcd (kv_client.cc; journal/decisions/membership/etcd-client.md has the measurements).
 
 // A call fails after this long, which leaves time for etcd to elect a new leader.
 inline constexpr Duration kEtcdDeadline = 3s;
@@ -49,9 +49,13 @@ inline constexpr size_t kMaxRecentValues = 256;
 inline constexpr size_t kMaxRecentValueBytes = 16 * kKiB;
 // How long a background swap may start from such a value. A stale one only costs a failed swap.
 inline constexpr Duration kBackgroundGuessLifetime = 20s;
-// Nothing reads etcd's old revisions, and they fill its quota. So writers compact its history at
-// random, once for about this many bytes written.
-inline constexpr uint64_t kMeanBytesBetweenCompactions = 32 * kMiB;
+// Nothing reads etcd's old revisions, and they fill its quota. So writers draw lots, of which one
+// wins for about this many bytes written, and the winner may compact the history (compacting.cc).
+inline constexpr uint64_t kMeanBytesPerWinningLot = 32 * kMiB;
+// A compaction walks every key. So it waits until the history is this part of the database, but
+// for no more wins than make a gibibyte.
+inline constexpr uint64_t kHistoryIsOneIn = 4;
+inline constexpr uint64_t kMostWinsPerCompaction = 32;
 // The pause between a node's checks that etcd accepts writes. It grows with the cluster, so that
 // all nodes together probe at most 40 times a second.
 inline constexpr Duration kWriteProbePause = 5s;

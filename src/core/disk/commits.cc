@@ -44,6 +44,7 @@ void DiskStore::begin_commit() {
   const uint64_t token = runtime_.random.next();
   if (witness_) witness_->prepare(label_.token() ^ token);
   label_.set_token(token);
+  label_.set_token_of_cold_votes(token);
   write_entries();
   runtime_.counters.add("disk.commits");
   disk_->commit(std::move(pieces), std::exchange(changes_, {}), [this] { end_commit(); });
@@ -245,18 +246,31 @@ wire::Reply::VoteOnDisk DiskStore::vote_on_disk(const wire::SlotRef& slot) const
       vote.mark().closed() &&
       (vote.closed_before_rollback() || vote.rollbacks_when_closed() != anchor().rollbacks());
   if (is_void || (vote.ended() && !vote.testifies())) return wire::Reply::NOT_ON_DISK;
-  // Such an extent has been opened, so only an etcd that went back could revive this one again.
-  const auto has_revived_it = [&](HoldingKey key) {
+  // Such an extent has been opened, so only an etcd that went back could recover this one again.
+  const auto has_recovered_it = [&](HoldingKey key) {
     const HoldingView& later = *find(key);
     const wire::Lineage lineage = later.state.parse_lineage();
     return lineage.by_recovery() && lineage.follows() == slot.extent() && later.last_record();
   };
-  const bool votes = slot.incarnation() == raw(witness_->incarnation()) && !vote.ended();
-  if (!votes && std::ranges::any_of(sessions_.at(holding->state.session()), has_revived_it)) {
-    return wire::Reply::NOT_ON_DISK;
+  const bool is_overtaken =
+      vote.ended() && std::ranges::any_of(sessions_.at(holding->state.session()), has_recovered_it);
+  return is_overtaken ? wire::Reply::NOT_ON_DISK : wire::Reply::ON_DISK;
+}
+
+EarlierVotes DiskStore::earlier_votes(Incarnation voter) const {
+  if (!is_vouched_for()) return EarlierVotes::kUnchecked;
+  if (!has_votes_of(voter)) return EarlierVotes::kGone;
+  const bool only_testify = std::ranges::count(label_.only_testifying(), raw(voter)) > 0;
+  return only_testify ? EarlierVotes::kTestify : EarlierVotes::kCold;
+}
+
+std::vector<uint64_t> DiskStore::cold_incarnations() const {
+  std::vector<uint64_t> cold;
+  for (int i = label_.incarnations_size() - 2; i >= 0 && cold.size() < kMostColdIncarnations; --i) {
+    const uint64_t voter = label_.incarnations(i);
+    if (std::ranges::count(label_.only_testifying(), voter) == 0) cold.push_back(voter);
   }
-  const bool is_proved = is_stamp_checked_ || slot.incarnation() == raw(witness_->incarnation());
-  return is_proved ? wire::Reply::ON_DISK : wire::Reply::DISK_UNCHECKED;
+  return cold;
 }
 
 bool DiskStore::has_votes_of(Incarnation voter) const {
@@ -266,6 +280,10 @@ bool DiskStore::has_votes_of(Incarnation voter) const {
 void DiskStore::erase_all_but(Incarnation present) {
   label_.clear_incarnations();
   label_.add_incarnations(raw(present));
+  label_.clear_only_testifying();
+  // So the doubt is committed, along with the next stamp, before any vote is called gone.
+  label_.clear_vouched_for();
+  has_drawn_next_stamp_ = false;
   note_change();
 }
 
@@ -273,7 +291,25 @@ void DiskStore::erase_all_but(Incarnation present) {
 void DiskStore::draw_next_disk_stamp() {
   if (label_.next_stamp() != label_.stamp()) return;
   label_.set_next_stamp(runtime_.random.next() | 1);
+  has_drawn_next_stamp_ = true;
   note_change();
+}
+
+void DiskStore::raise_disk_stamp_count(uint64_t least) {
+  label_.set_stamp_count(std::max(label_.stamp_count(), least));
+}
+
+void DiskStore::overtake_disk_stamp(uint64_t count) {
+  raise_disk_stamp_count(count + 1);
+  note_change();
+  flush();
+}
+
+void DiskStore::renounce_disk_stamp(uint64_t count_in_etcd) {
+  label_.set_stamp(runtime_.random.next() | 1);
+  label_.set_next_stamp(label_.stamp());
+  has_drawn_next_stamp_ = false;
+  overtake_disk_stamp(std::max(count_in_etcd, label_.stamp_count()));
 }
 
 bool DiskStore::compare_disk_stamp(uint64_t in_etcd) {
@@ -282,7 +318,11 @@ bool DiskStore::compare_disk_stamp(uint64_t in_etcd) {
   if (!is_ours) erase_all_but(witness_->incarnation());
   label_.set_stamp(in_etcd);
   label_.set_next_stamp(in_etcd);
-  is_stamp_checked_ = true;
+  // A stamp that merely matches may be on another copy too, which could later vote in its turn.
+  if (std::exchange(has_drawn_next_stamp_, false) && !is_vouched_for()) {
+    label_.set_vouched_for(raw(witness_->incarnation()));
+    note_change();
+  }
   return is_ours;
 }
 

@@ -66,9 +66,9 @@ std::optional<HoldingKey> DiskStore::holding_from(HoldingKey key) const {
 
 bool DiskStore::adopt(HoldingKey key, const wire::StoredHolding& state) {
   if (!holdings_.contains(key)) {
-    const bool revives =
-        state.lineage().by_recovery() && sums_.index_weight() < index_limit_of_revivals();
-    if (!revives && index_room(Purpose::kRoll) == 0) return false;
+    const bool recovers =
+        state.lineage().by_recovery() && sums_.index_weight() < index_limit_of_recoveries();
+    if (!recovers && index_room(Purpose::kRoll) == 0) return false;
     add_holding(key, state).created_at = runtime_.clock.now();
     note_change_of_vote(key);
   }
@@ -293,8 +293,10 @@ void DiskStore::count(HoldingKey key, const Record& record, int64_t times) {
 }
 
 bool DiskStore::set_anchor(const wire::CatalogAnchor& anchor) {
+  // A newer landmark alone is worth no commit. It goes with the first write that it protects.
+  *label_.mutable_anchor()->mutable_newest_landmark() = anchor.newest_landmark();
+  if (label_.anchor().SerializeAsString() != anchor.SerializeAsString()) note_change();
   *label_.mutable_anchor() = anchor;
-  note_change();
   return true;
 }
 
@@ -305,7 +307,7 @@ wire::MemoryUse DiskStore::memory_use() const {
   use.set_capacity_bytes(disk_->file_bytes() + disk_->index_bytes());
   use.set_free_bytes(free_bytes());
   use.set_fragment_bytes(sums_.file_bytes + stranded_bytes_);
-  // After revivals, the index may want more pages than the file has left.
+  // After recoveries, the index may want more pages than the file has left.
   const uint64_t loan = std::min(needed_loan(), lent_.free_bytes() + free_map_.free_bytes());
   use.set_header_bytes(std::min(sums_.index_bytes, index_share(Purpose::kNewData)) + loan);
   use.set_index_bytes(kHeapOfAHoldingBytes * holdings_.size() + 2 * loaded_bytes_ +

@@ -58,16 +58,16 @@ uint64_t DiskStore::index_share(Purpose purpose) const {
   return disk_->index_bytes() / 16 * sixteenths;
 }
 
-// Truncations come even after revivals, since they are the way out of a full disk.
+// Truncations come even after recoveries, since they are the way out of a full disk.
 uint64_t DiskStore::index_room(Purpose purpose) const {
   if (purpose > Purpose::kRoll)
-    return minus(index_limit_of_revivals() + disk_->index_bytes() / 16, sums_.index_weight());
+    return minus(index_limit_of_recoveries() + disk_->index_bytes() / 16, sums_.index_weight());
   const uint64_t loan = lent_.free_bytes() + minus(free_map_.free_bytes(), kept_from(purpose));
   return minus(index_share(purpose) + loan / kLentBytesPerIndexByte, sums_.index_weight());
 }
 
-// After a power cut every session needs a new slot, however full the index was.
-uint64_t DiskStore::index_limit_of_revivals() const {
+// After a rollback of etcd every session needs a new slot, however full the index was.
+uint64_t DiskStore::index_limit_of_recoveries() const {
   const uint64_t loan = lent_.free_bytes() + free_map_.free_bytes();
   return 2 * (disk_->index_bytes() + loan / kLentBytesPerIndexByte);
 }

@@ -72,5 +72,8 @@ inline constexpr int kFirstStampTriesPerPeriod = 8;
 // A disk speaks for so many incarnations even if they hold no slot. So a machine that was down may
 // reboot this often before it takes its absent slots (R3).
 inline constexpr int kLatestIncarnations = 8;
+// A member's record names at most so many. Repair takes older cold votes for lost, and replaces
+// them.
+inline constexpr size_t kMostColdIncarnations = 12;
 
 }  // namespace shardkeep::disk

@@ -4,6 +4,7 @@
 #include "core/paxos/mark.h"
 #include "core/session/records/log.h"
 #include "wire/extent.h"
+#include "wire/fork.h"
 
 namespace shardkeep::epoch {
 namespace {
@@ -12,9 +13,13 @@ class BlockCheck : public Operation {
  public:
   BlockCheck(Peers& peers, const Retraced& retraced, const std::map<NodeId, Address>& members,
              Callback<uint32_t> done)
-      : peers_(peers), done_(std::move(done)) {
+      : peers_(peers),
+        inherited_(inherited_blocks(retraced.manifest)),
+        is_deleted_(is_given_up(retraced.manifest, retraced.end)),
+        done_(std::move(done)) {
     LogEnd end{.mark = retraced.end};
     *end.view.mutable_manifest() = retraced.manifest;
+    end.view.mutable_manifest()->clear_bases();  // The ancestors are checked by themselves.
     log_.advance(end);
     for (const wire::Extent& extent : retraced.manifest.extents()) {
       if (extent.mark().closed() || length_of(end.mark) > 0) add_questions(extent, members);
@@ -45,7 +50,7 @@ class BlockCheck : public Operation {
   void go_on() {
     while (asked_ < std::min(questions_.size(), answered_ + kSlotsListedAtOnce))
       ask(questions_[asked_++], 0);
-    if (answered_ == questions_.size()) finish(done_, count_missing());
+    if (answered_ == questions_.size()) finish(done_, is_deleted_ ? 0 : count_missing());
   }
 
   void ask(Question& question, uint32_t from) {
@@ -74,7 +79,8 @@ class BlockCheck : public Operation {
     const auto is_readable = [&](uint32_t index) {
       const Version* version = log_.table().version(index);
       const auto hides = [&](const Gap& gap) { return gap.may_hide(index, version); };
-      return version && std::ranges::none_of(gaps, hides) &&
+      if (!version) return index < inherited_ && std::ranges::none_of(gaps, hides);
+      return std::ranges::none_of(gaps, hides) &&
              (version->size == 0 || version->held.count() >= needed_.at(version->extent));
     };
     uint32_t missing = 0;
@@ -90,6 +96,8 @@ class BlockCheck : public Operation {
   }
 
   Peers& peers_;
+  const uint32_t inherited_;
+  const bool is_deleted_;  // So its own blocks may have been freed (F4).
   Callback<uint32_t> done_;
   Log log_;
   std::map<ExtentId, size_t> needed_;  // Fragments of a block.

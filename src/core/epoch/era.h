@@ -40,7 +40,7 @@ class EraTransport final : public Transport {
   }
   void reconnect(const Address& to) override { inner_.reconnect(to); }
   Time last_arrival(const Address& from) const override { return inner_.last_arrival(from); }
-  Time last_shortage() const override { return inner_.last_shortage(); }
+  LocalFailure last_shortage() const override { return inner_.last_shortage(); }
 
  private:
   uint64_t era() const { return era_of(catalog_.stamp()); }

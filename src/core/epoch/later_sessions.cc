@@ -40,6 +40,7 @@ class Search : public Operation {
     if (!census_->reach_the_end()) return;
     found_.error = census_->failure();
     found_.may_lack_parts = found_.names;
+    found_.has_ended_sparing = scope == ListHoldings::END_SPARING && !found_.error;
     if (scope != ListHoldings::SPARED || found_.error) return finish(done_, std::move(found_));
     if (gives_them_up_ || found_.names.empty()) return ask_all(ListHoldings::END_SPARING);
     // A member that spares nothing may free its slots at any moment.

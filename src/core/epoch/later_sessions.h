@@ -12,6 +12,7 @@ struct LaterSessions {
   std::set<std::string> names;           // As their users know them.
   std::optional<Error> error;            // Some member may have more, and may go on sparing.
   std::set<std::string> may_lack_parts;  // Those of them that were not shown to be whole.
+  bool has_ended_sparing = false;
 };
 
 [[nodiscard]] Pending find_later_sessions(

@@ -101,6 +101,7 @@ void apply_cuts(std::vector<Link>& links) {
       if (!trace.opening) {
         trace.opening.emplace().set_blocks(mark->blocks());
         *trace.opening->mutable_ttl() = mark->ttl();
+        trace.opening->mutable_ownership();  // A cut does not say that there was no label.
       }
     }
     if (!before.final_mark) before.final_mark = before.noted_cut;

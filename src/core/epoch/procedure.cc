@@ -12,6 +12,7 @@
 #include "core/session/replacement.h"
 #include "core/session/sessions.h"
 #include "wire/draft.h"
+#include "wire/fork.h"
 #include "wire/packed.h"
 
 namespace shardkeep::epoch {
@@ -41,7 +42,11 @@ class EraseCall : public MultiStepCall<wire::SessionView> {
       : MultiStepCall(context, timeout, std::move(done)) {
     const auto on_left = [this](auto left) { end(std::move(left)); };
     if (has_vanished(manifest)) {
-      step_ = context.catalog_client.erase(manifest, ExtentId{open_extent(manifest).id()}, on_left);
+      // No mark is left to show a resume, so the replacement has taken effect.
+      wire::Mark last;
+      last.set_tenure(manifest.heir_of_tenure());
+      const ExtentId open{open_extent(manifest).id()};
+      step_ = context.catalog_client.erase(manifest, open, last, as_a_lookup(on_left));
       return;
     }
     const auto on_settled = [=, this](const Status& settled) {
@@ -82,7 +87,7 @@ class BeginEpoch : public MultiStepCall<wire::Accepted> {
     if (reply.has_accepted()) {
       if (!accepted_ || accepted_->epoch() < reply.accepted().epoch()) accepted_ = reply.accepted();
     } else if (!reply.detail().empty()) {
-      on_timeout_.message = "no seed could read etcd and answer in time: " + reply.detail();
+      why_late_ = "no seed could read etcd and answer in time: " + reply.detail();
     }
     if (calls_.empty()) on_asked();
   }
@@ -198,8 +203,30 @@ class Procedure : public Operation {
                               result_.later = std::move(later.names);
                               result_.later_may_lack_parts = later.may_lack_parts;
                               if (later.error) result_.later_error = later.error->message;
-                              finish(done_, std::move(result_));
+                              if (!later.has_ended_sparing) sparing_.clear();
+                              end_sparing_of_forkables();
                             });
+  }
+
+  // Forks that etcd lacks needed their ancestors only for as long as the nodes spared them (F7).
+  void end_sparing_of_forkables() {
+    while (!sparing_.empty() && working_.size() < kSessionsAtOnce) {
+      const std::string name = std::move(sparing_.extract(sparing_.begin()).value());
+      wire::Request request;
+      request.set_from_era(result_.epoch);
+      request.mutable_retrace()->set_session(name);
+      request.mutable_retrace()->set_ends_sparing(true);
+      const auto on_view = [this, name](const Result<wire::SessionView>& view) {
+        const auto ended = working_.extract(name);
+        if (!view && !view.is(ErrorCode::kNotFound)) {
+          result_.later_error = view.error().message;
+          sparing_.clear();
+        }
+        end_sparing_of_forkables();
+      };
+      working_[name] = std::make_unique<RetraceCall>(context_, request, options_.patience, on_view);
+    }
+    if (working_.empty()) finish(done_, std::move(result_));
   }
 
   bool is_retraced(const wire::Manifest& manifest) const {
@@ -215,6 +242,7 @@ class Procedure : public Operation {
       if (view.is(ErrorCode::kInvalid) || view.is(ErrorCode::kNotFound)) return settle(name);
       if (!view) return put_off(name, view.error().message);
       ids_[name] = view->manifest().id();
+      if (view->manifest().forkable().spares()) sparing_.insert(name);
       then(*view);
     };
     working_[name] = std::make_unique<RetraceCall>(context_, std::move(request), options_.patience,
@@ -274,7 +302,8 @@ class Procedure : public Operation {
     if (manifest.retraced_in() == 0) return settle(name);
     if (manifest.heir() != 0 && (awaits_recovery(manifest) || has_vanished(manifest)))
       return finish_replacement(name, manifest);
-    const std::string shown(is_unpublished(manifest) ? name : public_name(name));
+    const std::string shown(is_unpublished(manifest) || is_retired(manifest) ? name
+                                                                             : public_name(name));
     if (awaits_recovery(manifest) && manifest.strands_records()) return hold_back(name, shown);
     if (has_vanished(manifest)) {
       result_.lost.insert(shown);
@@ -353,6 +382,7 @@ class Procedure : public Operation {
   Time answered_at_;    // That, or it was found to wait for nodes.
   std::set<std::string> await_a_census_;
   std::map<std::string, uint64_t> ids_;  // Of the sessions that were read in etcd.
+  std::set<std::string> sparing_;        // Those of them whose manifests spare.
   // These four are of the present round, in which each session that is left is tried once.
   std::optional<Census> census_;
   bool has_census_served_ = false;

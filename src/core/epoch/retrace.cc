@@ -6,6 +6,7 @@
 #include "core/holder/sparing.h"
 #include "core/paxos/mark.h"
 #include "core/paxos/roll.h"
+#include "core/paxos/snapshots.h"
 #include "core/paxos/ttl.h"
 #include "wire/extent.h"
 
@@ -23,7 +24,23 @@ void roll(wire::Manifest& manifest, wire::Mark final_mark, wire::Extent successo
   apply_roll(manifest, final_mark, std::move(successor));
 }
 
+// A final mark has no generation or label (R22), and an extent that had only resumes has gone.
+wire::Ownership latest_ownership(const wire::Extent& open, const Line& line) {
+  wire::Ownership latest = open.mark().ownership();
+  const auto consider = [&](const wire::Ownership& later) {
+    if (later.generation() >= latest.generation()) latest = later;
+  };
+  for (const auto& [trace, extent] : line.links) {
+    if (trace.position < open.position()) continue;
+    if (trace.opening && !trace.opening->has_ownership()) latest.clear_label();
+    if (trace.opening) consider(trace.opening->ownership());
+    consider(trace.highest_vote.ownership());
+  }
+  return latest;
+}
+
 wire::Manifest continued(wire::Manifest manifest, const Line& line) {
+  const wire::Ownership ownership = latest_ownership(open_extent(manifest), line);
   for (size_t i = 1; i < line.links.size(); ++i) {
     const auto& [trace, extent] = line.links[i];
     roll(manifest, line.links[i - 1].trace.mark(), extent);
@@ -37,8 +54,12 @@ wire::Manifest continued(wire::Manifest manifest, const Line& line) {
   const auto& [trace, extent] = line.links.back();
   if (trace.final_mark || !is_as_placed(extent, trace.slots) ||
       line.last_position_taken > trace.position) {
-    wire::Mark mark = trace.mark();
+    wire::Roll cut;
+    wire::Mark& mark = *cut.mutable_final_mark() = trace.mark();
     if (length_of(mark) == 0) mark.set_blocks(last_extent(manifest).mark().blocks());
+    // The copies may also be those of a snapshot's records, whose mark no vote has any more (F6).
+    if (!trace.final_mark && !is_as_placed(extent, trace.slots))
+      keep_what_was_chosen(manifest, cut);
     roll(manifest, std::move(mark), extent);
     last_extent(manifest).set_position(std::max(trace.position + 1, line.last_position_taken));
     last_extent(manifest).set_id(~extent.id());
@@ -49,6 +70,8 @@ wire::Manifest continued(wire::Manifest manifest, const Line& line) {
     if (position < UINT32_MAX && line.gone.contains(position)) extents.DeleteSubrange(i, 1);
   }
   adopt_ttl(manifest, line.ttl);
+  if (ownership.generation() > 0)
+    *last_extent(manifest).mutable_mark()->mutable_ownership() = ownership;
   return manifest;
 }
 
@@ -85,6 +108,7 @@ Retraced retrace(const wire::Manifest& snapshot, const Traces& traces,
   manifest.set_retraced_in(epoch);
   manifest.set_recoveries(std::max(manifest.recoveries() + 1, least_recoveries_in(epoch)));
   manifest.clear_recoveries_were_exact();
+  if (manifest.has_forkable()) manifest.mutable_forkable()->set_spares(true);  // F7.
   manifest.set_was_cut_short(line.is_cut_short ||
                              (awaits_recovery(snapshot) && snapshot.was_cut_short()));
   manifest.set_strands_records(line.strands_records ||

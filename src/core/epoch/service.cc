@@ -5,6 +5,7 @@
 #include "core/epoch/tuning.h"
 #include "core/holder/sparing.h"
 #include "core/membership/registrar.h"
+#include "core/paxos/snapshots.h"
 #include "wire/draft.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
@@ -25,6 +26,12 @@ Reply with_manifest(const ManifestRead& read) {
   pack(*reply.mutable_view()->mutable_manifest() = *read.manifest);
   reply.mutable_view()->set_revision(read.changed_at);
   return reply;
+}
+
+Manifests::EditAction end_sparing(wire::Manifest& manifest) {
+  if (!manifest.forkable().spares()) return Manifests::EditAction::kLeave;
+  manifest.mutable_forkable()->clear_spares();
+  return Manifests::EditAction::kSwap;
 }
 
 }  // namespace
@@ -71,8 +78,8 @@ void RollbackService::read_members(JobRef job) {
     if (!records) return answer(job, refusal_for(records.error()));
     Reply reply;
     for (const wire::Member& member : records->members) {
-      if (!is_off_the_list(member))
-        *reply.mutable_members()->add_entries()->mutable_member() = member;
+      // A displaced node is off the list, but has kept its data (R8).
+      if (!member.departed()) *reply.mutable_members()->add_entries()->mutable_member() = member;
     }
     answer(job, reply);
   });
@@ -86,9 +93,16 @@ void RollbackService::retrace(JobRef job, const wire::Retrace& request) {
   };
   job->step = manifests_.get_of_any_epoch(request.session(), [=, this](const auto& read) {
     if (!read) return answer(job, refusal_for(read.error()));
+    if (request.ends_sparing() && read->manifest) {
+      job->step = manifests_.update(request.session(), SessionId{read->manifest->id()}, end_sparing,
+                                    Urgency::kForeground, on_swapped);
+      return;
+    }
     const uint64_t epoch = catalog_.stamp().epoch;
-    if (read->manifest && epoch_of(*read->manifest) != epoch && is_unpublished(*read->manifest))
+    if (read->manifest && epoch_of(*read->manifest) != epoch && is_unpublished(*read->manifest) &&
+        may_remove_manifest(*read->manifest)) {
       return remove_draft(job, *read);
+    }
     if (!request.has_retraced() || !read->manifest ||
         (epoch_of(*read->manifest) == epoch && !has_vanished(*read->manifest)) ||
         read->changed_at != request.replaces()) {

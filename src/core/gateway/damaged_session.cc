@@ -8,12 +8,17 @@
 #include "core/gateway/tuning.h"
 #include "core/membership/tuning.h"
 #include "core/placement/code.h"
+#include "wire/quorum.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
 namespace {
 
 using wire::Reply;
+
+constexpr const char* kHasForks =
+    "the manifest is damaged in etcd, and forks still need the session's blocks. Put the key's "
+    "last good value back, or delete the forks first";
 
 class FenceDamaged : public Operation {
  public:
@@ -25,8 +30,7 @@ class FenceDamaged : public Operation {
         session_(std::move(session)),
         damaged_at_(damaged_at),
         done_(std::move(done)) {
-    if_still_damaged(
-        [this] { step_ = manifests_.departures().catch_up([this] { find_slots(); }); });
+    if_still_damaged([this] { look_for_forks(); });
   }
 
  private:
@@ -37,6 +41,15 @@ class FenceDamaged : public Operation {
       if (!damage) return finish(done_, reply_of(Reply::UNAVAILABLE, "etcd does not answer"));
       session_ = damage->name;
       damage->at == damaged_at_ ? then() : finish(done_, reply_of(Reply::OK));
+    });
+  }
+
+  // An operator may yet put the value back, and its forks would then be whole (F4).
+  void look_for_forks() {
+    step_ = manifests_.has_forks(session_, [this](const Result<bool>& has_forks) {
+      if (!has_forks) return finish(done_, reply_of(Reply::UNAVAILABLE, "etcd does not answer"));
+      if (*has_forks) return finish(done_, reply_of(Reply::REFUSED, kHasForks));
+      step_ = manifests_.departures().catch_up([this] { find_slots(); });
     });
   }
 
@@ -100,11 +113,18 @@ class FenceDamaged : public Operation {
     finish(then_);
   }
 
-  // An extent has at most one slot in each rack.
+  // An extent has at most one slot in each rack. The others must be a majority, since some of their
+  // disks may forget the end (R26).
   bool could_the_silent_be_a_majority() const {
     std::set<std::string_view> racks;
     for (const wire::Member& member : silent_) racks.insert(member.rack());
-    return std::ssize(racks) > fewest_racks(membership_.settings()) / 2;
+    const wire::ClusterSettings& settings = membership_.settings();
+    const Quorum narrowest{fewest_racks(settings), static_cast<int>(tolerance_of(settings))};
+    const bool has_disks =
+        std::ranges::any_of(membership_.member_list().by_name(),
+                            [](const auto& named) { return named.second.member().has_disk(); });
+    return narrowest.is_met_by(
+        {.warm = static_cast<int>(racks.size()), .cold = has_disks ? narrowest.slack() : 0});
   }
 
   Reply refusal() const {

@@ -44,15 +44,17 @@ NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manife
 void NodeSearch::keep_surviving_holders() {
   if (!is_roll()) return;
   std::vector<const KnownMember*> survivors;
+  bool is_cold = false;
   for (const wire::Slot& slot : open_extent(manifest_).slots()) {
     const KnownMember* voter = voter_of(slot, ctx_.membership);
     if (!voter || !voter->up) continue;
+    is_cold |= voter->member().incarnation() != slot.holder().incarnation();
     if (!constraints_.full.contains(voter->id())) ++votes_left_;
     if (!constraints_.avoid.contains(voter->id())) survivors.push_back(voter);
   }
   is_desperate_ = constraints_.even_if_full &&
                   !could_lose_a_zone(open_extent(manifest_), static_cast<int>(survivors.size()));
-  if (std::ssize(survivors) == open_extent(manifest_).slots_size()) return;
+  if (!is_cold && std::ssize(survivors) == open_extent(manifest_).slots_size()) return;
   for (const KnownMember* peer : survivors) {
     const auto rack = ctx_.topology->index_of(peer->member().rack());
     if (rack && fitness_of(racks()[*rack], peer->id()) == Fitness::kGood) {

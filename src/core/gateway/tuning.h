@@ -58,4 +58,12 @@ inline constexpr Duration kLongestAgreement = 30s;
 inline constexpr Duration kSlowToAgreeAfter = kSilenceBeforeNarrowerCode;
 inline constexpr Duration kSlowToAgreeFor = 30s;
 
+// Forks (recent_parents.h).
+
+// A crowd of forks reads its parent once in this time at each gateway.
+inline constexpr Duration kParentsRememberedFor = 500ms;
+inline constexpr size_t kMaxParentsRemembered = 256;
+// A fork's swap fails if any drop or deletion has shared a tombstone with its snapshot.
+inline constexpr int kMaxForkTries = 4;
+
 }  // namespace shardkeep

@@ -7,6 +7,7 @@
 #include "core/paxos/ttl.h"
 #include "wire/extent.h"
 #include "wire/lineage.h"
+#include "wire/ownership.h"
 
 namespace shardkeep {
 namespace {
@@ -99,6 +100,11 @@ void DropNotes::note_opening(const std::string& session) {
   if (vote.has_opening() || vote.dropped_in() != 0) return;
   vote.mutable_opening()->set_blocks(open.mark().blocks());
   if (manifest.ttl_serial() > 0) *vote.mutable_opening()->mutable_ttl() = ttl_of(manifest, {});
+  const wire::Ownership& ownership = open.mark().ownership();
+  if (!ownership.label().empty() || ownership.generation() % first_generation_at(1) != 0) {
+    vote.mutable_opening()->mutable_ownership()->set_generation(ownership.generation());
+    vote.mutable_opening()->mutable_ownership()->set_label(ownership.label());
+  }
   store_with_drops(store_, *key, std::move(vote), missing_positions(manifest));
 }
 
@@ -153,15 +159,17 @@ void DropNotes::send_next() {
   wire::Request request;
   *request.mutable_note_drops()->mutable_positions() = ranges_of(positions);
   const wire::Extent& open = open_extent(manifest);
-  notes_lacking_ = majority_of(open);
+  noted_ = {};
+  const auto on_reply = [this, stubs, quorum = quorum_of(open)](const wire::Reply& reply) {
+    if (reply.status() != wire::Reply::OK || quorum.is_met_by(noted_)) return;
+    noted_.add(reply.is_cold());
+    if (quorum.is_met_by(noted_)) on_noted(stubs);
+  };
   for (int slot = 0; slot < open.slots_size(); ++slot) {
     const KnownMember* known = membership_.find(NodeId{open.slots(slot).holder().node()});
     if (!known || !known->up) continue;
     *request.mutable_note_drops()->mutable_slot() = slot_ref(open, slot);
-    calls_.push_back(
-        peers_.at(known->member()).call(request, [this, stubs](const wire::Reply& reply) {
-          if (reply.status() == wire::Reply::OK && --notes_lacking_ == 0) on_noted(stubs);
-        }));
+    calls_.push_back(peers_.at(known->member()).call(request, on_reply));
   }
   timer_ =
       peers_.runtime().clock.after(kDropNoteTimeout, [this] { go_on_after(kDropNoteRetryPause); });

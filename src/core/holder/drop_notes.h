@@ -21,6 +21,7 @@
 
 #include "base/range_set.h"
 #include "core/holder/manifest_cache.h"
+#include "wire/quorum.h"
 
 namespace shardkeep {
 
@@ -45,7 +46,7 @@ class DropNotes {
   const Membership& membership_;
   std::set<std::string> sessions_;  // Those that may have stubs.
   std::string current_;
-  int notes_lacking_ = 0;
+  Votes noted_;
   std::vector<Pending> calls_;
   Pending timer_;  // Null while there is nothing to do.
   Pending subscription_;

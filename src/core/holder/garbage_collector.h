@@ -23,6 +23,8 @@ class GarbageCollector {
   void hear(const wire::ManifestChanged& hint);
   // Asks for a proof about the session soon, whatever the cache says.
   void suspect(const std::string& session);
+  // It is asked about each holding that has been proved garbage, and again later if it says no.
+  void free_only_if(std::function<bool(HoldingKey)> may_free) { may_free_ = std::move(may_free); }
 
  private:
   // A holding as it was before a proof was requested. The proof covers only this state.
@@ -75,6 +77,7 @@ class GarbageCollector {
   const Membership& membership_;
   const HeldFragments& held_;
   DropNotes drop_notes_;
+  std::function<bool(HoldingKey)> may_free_ = [](HoldingKey) { return true; };
   std::set<std::string> candidates_;    // These seemed to have garbage, or are suspects.
   std::set<std::string> suspects_;      // The candidates that get a proof whatever the cache says.
   std::deque<HoldingSnapshot> proven_;  // Garbage that is yet to be freed.

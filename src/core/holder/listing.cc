@@ -78,6 +78,11 @@ wire::Listing page_of(Storage& store, HoldingKey key, const RangeSet& numbers,
 
 }  // namespace
 
+std::optional<wire::Listing> whole_outline_of(const HoldingView& holding, uint32_t from) {
+  wire::Listing listing = outline_of(holding, {from, UINT32_MAX}, 0).value_or(wire::Listing());
+  return listing.has_next() ? std::nullopt : std::optional(std::move(listing));
+}
+
 wire::Listing listing_of(Storage& store, HoldingKey key, const wire::List& request) {
   const RangeSet numbers =
       request.has_only() ? numbers_in(request.only()) : RangeSet(request.from(), UINT32_MAX);

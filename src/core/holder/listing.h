@@ -9,4 +9,7 @@ namespace shardkeep {
 // The store must have the holding. Reading a corrupt header drops it from the store.
 wire::Listing listing_of(Storage& store, HoldingKey key, const wire::List& request);
 
+// The outline of all its records from that number on, unless that would take several answers.
+std::optional<wire::Listing> whole_outline_of(const HoldingView& holding, uint32_t from);
+
 }  // namespace shardkeep

@@ -6,6 +6,7 @@
 #include "core/holder/sparing.h"
 #include "core/holder/tuning.h"
 #include "core/manifests/share.h"
+#include "core/membership/voter.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
 
@@ -51,6 +52,17 @@ const ManifestRead* ManifestCache::find(const std::string& session) const {
     read.manifest = share(manifest, entry.changed_at);
   }
   return &keep_parsed(session, read).read;
+}
+
+std::shared_ptr<const wire::Manifest> ManifestCache::glance_at(const std::string& session) const {
+  if (const auto parsed = parsed_.find(session); parsed != parsed_.end())
+    return parsed->second.read.manifest;
+  const auto found = known_.find(session);
+  if (found == known_.end() || found->second.manifest.bytes.empty()) return nullptr;
+  const auto arena = std::make_shared<google::protobuf::Arena>();
+  auto* manifest = google::protobuf::Arena::CreateMessage<wire::Manifest>(arena.get());
+  shelf_.unpack(found->second.manifest, *manifest);
+  return {arena, manifest};
 }
 
 ManifestCache::Parsed& ManifestCache::keep_parsed(const std::string& session,
@@ -101,12 +113,12 @@ std::vector<std::string> ManifestCache::sessions_naming(const std::set<NodeId>& 
       shelf_.has_in_its_log([&](NodeId node, uint64_t) { return nodes.contains(node); }));
 }
 
-std::vector<std::string> ManifestCache::sessions_without_voters() const {
-  const auto votes = [this](NodeId node, uint64_t incarnation) {
+std::vector<std::string> ManifestCache::sessions_with_cold_votes() const {
+  const auto is_cold = [this](NodeId node, uint64_t incarnation) {
     const KnownMember* known = membership_.find(node);
-    return known && known->up && known->member().incarnation() == incarnation;
+    return known && has_cold_votes_of(known->member(), incarnation);
   };
-  return sessions_whose_manifest(std::not_fn(shelf_.has_in_its_open_extent(votes)));
+  return sessions_whose_manifest(shelf_.has_in_its_open_extent(is_cold));
 }
 
 std::vector<std::string> ManifestCache::sessions_whose_manifest(
@@ -227,6 +239,13 @@ bool ManifestCache::is_current_as_of(const std::string& session, Time time) cons
          found->second.current_at >= time;
 }
 
+bool ManifestCache::was_latest_at(const std::string& session, Revision changed_at,
+                                  Revision revision) const {
+  const auto found = known_.find(session);
+  return found != known_.end() && found->second.changed_at == changed_at &&
+         found->second.as_of >= revision;
+}
+
 bool ManifestCache::hear(const wire::ManifestChanged& hint) {
   const auto held = store_.sessions().find(hint.session());
   google::protobuf::Arena arena;
@@ -286,10 +305,11 @@ void ManifestCache::drop_unless_held(const std::string& session) {
 // Unknown sessions are read first, and from any copy, which needs no quorum. A node that has just
 // started knows no manifest, and cannot act as a steward until it does.
 void ManifestCache::sweep() {
-  catch_up_batch_ = std::max(catch_up_batch_, least_catch_up_batch());
-  if (auto unknown = unknown_sessions(); !unknown.empty()) {
-    const bool catching_up = unknown.size() == catch_up_batch_;
-    read(std::move(unknown), Consistency::kAnyCopy, catching_up);
+  catch_up_batch_ = std::max(catch_up_batch_, share_of(kManifestsPerCatchUpOfAll));
+  std::vector<std::string> unknown = unknown_sessions();
+  is_catching_up_ = unknown.size() == catch_up_batch_;
+  if (!unknown.empty()) {
+    read(std::move(unknown), Consistency::kAnyCopy, is_catching_up_);
   } else if (auto next = next_sessions(); !next.empty()) {
     read(std::move(next), Consistency::kLinearizable, false);
   } else {
@@ -331,11 +351,13 @@ Duration ManifestCache::usual_pause() const {
          std::max<int64_t>(std::ssize(membership_.member_list().by_name()), kMinMembersForPacing);
 }
 
-size_t ManifestCache::least_catch_up_batch() const {
+size_t ManifestCache::usual_batch() const { return share_of(kManifestsPerRereadOfAll); }
+
+size_t ManifestCache::share_of(size_t manifests) const {
   if (!membership_.ready()) return kManifestsPerRefresh;
   const size_t members = membership_.member_list().by_name().size();
-  return std::max(kManifestsPerRefresh,
-                  kManifestsPerCatchUpOfAll / std::max<size_t>(members, kMinMembersForPacing));
+  return std::clamp(manifests / std::max<size_t>(members, kMinMembersForPacing),
+                    kManifestsPerRefresh, Catalog::kMaxKeysPerGet);
 }
 
 // Otherwise every holder would read every new session from etcd.

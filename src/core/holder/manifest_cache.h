@@ -25,14 +25,19 @@ class ManifestCache {
   // Null until the session has first been read. A result without a manifest means that it did not
   // exist then. To keep it beyond this event, copy it.
   const ManifestRead* find(const std::string& session) const;
+  // For a walk over all sessions. Null if there is no manifest. What `find` parses stays until
+  // after the event, so a walk with that would take memory for them all at once.
+  std::shared_ptr<const wire::Manifest> glance_at(const std::string& session) const;
   bool has_read(const std::string& session) const { return known_.contains(session); }
   size_t size() const { return known_.size(); }
   // Unlike `find`, these three are cheap enough to be asked of every session.
   std::vector<ExtentSize> extents_of(const std::string& session) const;
   // Those whose log has a slot on any of these nodes.
   std::vector<std::string> sessions_naming(const std::set<NodeId>& nodes) const;
-  // Those of whose open extent no holder is up with its vote.
-  std::vector<std::string> sessions_without_voters() const;
+  // Those whose open extent has any, by the member list (R18).
+  std::vector<std::string> sessions_with_cold_votes() const;
+  // Whether it has yet to read many manifests for the first time, as after a start.
+  bool is_catching_up() const { return is_catching_up_; }
   // How many open extents have a slot on this node, and the most slots that any has had.
   int64_t open_slots() const { return open_slots_; }
   int widest_open_extent() const { return widest_open_extent_; }
@@ -49,6 +54,9 @@ class ManifestCache {
 
   // Whether the copy shows every change that etcd had committed by then.
   bool is_current_as_of(const std::string& session, Time time) const;
+
+  // Whether the copy is of that change, and was still the latest at that revision of the catalog.
+  bool was_latest_at(const std::string& session, Revision changed_at, Revision revision) const;
 
   // Whether etcd's copy of the manifest was damaged when it was last read.
   bool is_damaged(const std::string& session) const;
@@ -75,7 +83,7 @@ class ManifestCache {
   [[nodiscard]] Pending read_now(const std::vector<std::string>& sessions, Callback<Revision> done);
   // The pace for such reads, at which all nodes together do not overload etcd.
   Duration usual_pause() const;
-  size_t least_catch_up_batch() const;
+  size_t usual_batch() const;
   static Duration pause_in_a_hurry(Duration last_read_took);
   void drop_unless_held(const std::string& session);
 
@@ -111,6 +119,7 @@ class ManifestCache {
   void sweep();
   void read(std::vector<std::string> sessions, Consistency consistency, bool catching_up);
   void sweep_after(Duration pause);
+  size_t share_of(size_t manifests) const;
   Duration pace_catch_up(Duration took);
   bool may_get_a_hint(const std::string& session) const;
   std::vector<std::string> unknown_sessions();
@@ -135,6 +144,7 @@ class ManifestCache {
   Subscribers<const std::string&> subscribers_;
   std::string swept_up_to_;  // Empty between sweeps.
   size_t catch_up_batch_ = 0;
+  bool is_catching_up_ = false;
   int64_t open_slots_ = 0;
   int widest_open_extent_ = 1;
   Pending step_;

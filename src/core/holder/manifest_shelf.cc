@@ -42,17 +42,23 @@ ManifestShelf::Item ManifestShelf::add(const wire::Manifest& manifest) {
   wire::ShelvedManifest shelved;
   google::protobuf::Arena arena;
   auto& rest = *google::protobuf::Arena::CreateMessage<wire::Manifest>(&arena) = manifest;
+  // A quota charges these with the open extent.
+  size_t fork_bytes = manifest.forkable().ByteSizeLong();
+  for (const wire::Base& base : manifest.bases()) fork_bytes += base.ByteSizeLong();
   for (wire::Extent& extent : *rest.mutable_extents()) {
     shelved.add_extent_ids(extent.id());
-    shelved.add_extent_bytes(extent.ByteSizeLong());
+    shelved.add_extent_bytes(extent.ByteSizeLong() + (extent.mark().closed() ? 0 : fork_bytes));
     shelved.add_extent_slots(extent.slots_size());
     extent.clear_id();
+    const int with_one_each = shelved.holders_size() + extent.slots_size();
     for_each_holder(extent, [&](wire::Holder& holder) {
       shelved.add_holders(number_of(holder));
       holder.clear_node();
       holder.clear_incarnation();
       holder.clear_rack();
     });
+    shelved.set_open_copies(
+        std::max(shelved.holders_size() - with_one_each, 0));  // The last counts.
     if (std::ranges::all_of(extent.slots(), has_only_an_empty_holder)) extent.clear_slots();
   }
   if (!is_long(manifest)) shelved.set_rest(rest.SerializeAsString());
@@ -108,19 +114,22 @@ ManifestShelf::ItemTest ManifestShelf::has_in_its_open_extent(const HolderTest& 
   return test_of(matches, /*only_the_open_extent=*/true);
 }
 
-// The open extent is the last, and each of its slots has just one holder.
+// The open extent is the last.
 ManifestShelf::ItemTest ManifestShelf::test_of(const HolderTest& matches,
                                                bool only_the_open_extent) const {
   std::vector<bool> is_match;
   is_match.reserve(by_number_.size());
   for (const auto& [holder, uses] : by_number_)
     is_match.push_back(matches(std::get<NodeId>(holder), std::get<uint64_t>(holder)));
+  // Every failure asks for cold votes, and there are seldom any.
+  if (std::ranges::count(is_match, true) == 0) return [](const Item&) { return false; };
   return [=, shelved = wire::ShelvedManifest()](const Item& item) mutable {
     parse(item, shelved);
     const auto& numbers = shelved.holders();
     const int count =
         only_the_open_extent && !numbers.empty()
-            ? std::min(numbers.size(), static_cast<int>(*shelved.extent_slots().rbegin()))
+            ? std::min(numbers.size(),
+                       static_cast<int>(*shelved.extent_slots().rbegin() + shelved.open_copies()))
             : numbers.size();
     return std::any_of(numbers.end() - count, numbers.end(),
                        [&](uint32_t number) -> bool { return is_match[number]; });

@@ -26,7 +26,9 @@ inline constexpr size_t kManifestsPerRefresh = 10;
 inline constexpr Duration kRefreshPausePerMember = 10ms;
 // A node that has just started reads its share of this many at a time, if that is more. The fewer
 // the nodes, the more sessions each holds, and it is not ready until it has read them all.
-inline constexpr size_t kManifestsPerCatchUpOfAll = 1000;
+inline constexpr size_t kManifestsPerCatchUpOfAll = 20'000;
+// Likewise for those that it reads again, with the usual pause, after the members have changed.
+inline constexpr size_t kManifestsPerRereadOfAll = 1000;
 // While etcd answers within this long, each such read is twice as large as the last.
 inline constexpr Duration kQuickCatchUpRead = 50ms;
 // The least pause after a complete sweep or a failed read. Hints bring most changes sooner.
@@ -116,5 +118,27 @@ inline constexpr Duration kPartialLifetime = 5s;
 
 // Fragments below this size are copied in less time than it takes to lend each from the arena.
 inline constexpr size_t kLeastLentBytes = 2 * kKiB;
+
+// A search by owner may be 10 s late (R22). A new session's manifest has nearly always arrived by
+// this time, so the search need not name every session that is being created.
+inline constexpr Duration kNewSessionMayBeMissedFor = 5s;
+// A node that has just started cannot tell the owners of sessions whose manifests it has yet to
+// read. The caller would have to open each, so with more than these the node does not answer.
+inline constexpr size_t kMostUnreadSessionsNamed = 256;
+// So at most about a third of the index of labels is out of date.
+inline constexpr int kLabelsCheckedPerNote = 3;
+
+// Followers' Waits (waiters.cc).
+
+// A Wait is answered after this long even if nothing has changed, so that the next goes to another
+// slot. With 1 s, a thousand idle followers cost 0.6 cores (journal/decisions/log/following.md).
+inline constexpr Duration kWaitFor = 4s;
+inline constexpr Duration kWaitersTick = 500ms;
+// Half of the replies that one connection may be owed, so Waits never hold up other requests.
+// Followers beyond that poll.
+inline constexpr size_t kMaxWaiters = 4096;
+// A slot's rate of hints. The burst lets 500 followers hear of an occasional write at once.
+inline constexpr Duration kTimePerHint = 10ms;
+inline constexpr int kHintsInABurst = 80;
 
 }  // namespace shardkeep

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/manifests/tuning.h"
+#include "wire/extent.h"
 
 namespace shardkeep {
 
@@ -23,6 +24,9 @@ std::set<NodeId> nodes_of(const wire::Manifest& manifest) {
 void Announcer::announce(wire::Request request, const std::set<NodeId>& nodes) {
   const auto shared = std::make_shared<const wire::Request>(std::move(request));
   const size_t bytes = shared->ByteSizeLong();
+  // The holders of a new session need its hint as their landmark, before they take its first write.
+  const bool is_new = shared->manifest_changed().manifest().extents_size() == 1;
+  const int burst = is_new ? kMaxSlots : kHintsPerBurst;
   int told = 0;
   for (const NodeId node : nodes) {
     const KnownMember* peer = membership_.find(node);
@@ -32,7 +36,7 @@ void Announcer::announce(wire::Request request, const std::set<NodeId>& nodes) {
     runtime_.counters.add("catalog.hint_bytes", bytes);
     const uint64_t number = sent_++;
     calls_[number].timer = runtime_.clock.after(
-        told++ / kHintsPerBurst * kPauseBetweenHintBursts,
+        told++ / burst * kPauseBetweenHintBursts,
         [=, this, address = peer->member().address()] { send(number, address, node, *shared); });
   }
 }

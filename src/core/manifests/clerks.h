@@ -24,6 +24,7 @@ class Clerks {
  private:
   class Call;
 
+  [[nodiscard]] Pending send(KvTxn txn, Urgency urgency, Duration patience, Callback<KvReply> done);
   const KnownMember* our_clerk();      // Null while this node does without one.
   bool takes(const KvTxn& txn) const;  // Only small changes of this cluster's sessions, and proofs.
 

@@ -8,6 +8,7 @@ namespace shardkeep {
 namespace {
 
 constexpr uint64_t kTombstoneBuckets = 65536;
+constexpr size_t kIdDigits = 16;
 
 std::string epitaph_of(std::string_view name) { return fmt::format("expired {:x}", hash_of(name)); }
 
@@ -45,6 +46,37 @@ uint64_t linked_id(const Catalog::Item& item) {
                        item.key == key_of(link.name()) &&
                        item.value == link_to(link.name(), link.heir());
   return is_link ? link.heir() : 0;
+}
+
+std::string tombstone_of(std::string_view session, uint64_t snapshot) {
+  return tombstone_of(forks_of(session, snapshot));
+}
+
+// With its length, no name's prefix is the start of another's.
+std::string forks_of(std::string_view session) {
+  return fmt::format("{}{}/{}/", kForkKeyPrefix, session.size(), session);
+}
+
+std::string forks_of(std::string_view session, uint64_t snapshot) {
+  return fmt::format("{}{:0{}x}/", forks_of(session), snapshot, kIdDigits);
+}
+
+std::string after_forks_of(std::string_view session, uint64_t snapshot) {
+  std::string key = forks_of(session, snapshot);
+  ++key.back();
+  return key;
+}
+
+std::string reference_of(const wire::Manifest& manifest) {
+  if (manifest.bases().empty()) return {};
+  const wire::Base& parent = *manifest.bases().rbegin();
+  return forks_of(parent.session(), parent.snapshot()) + manifest.name();
+}
+
+ForkKey fork_in(std::string_view key, std::string_view parent) {
+  const std::string rest(key.substr(forks_of(parent).size()));
+  return {std::strtoull(rest.c_str(), nullptr, 16),
+          rest.substr(std::min(rest.size(), kIdDigits + 1))};
 }
 
 // The catalog reads nothing that is not in an envelope.

@@ -4,8 +4,11 @@
 #include <google/protobuf/arena.h>
 
 #include "base/check.h"
+#include "core/manifests/deputies.h"
 #include "core/manifests/manifest_keys.h"
 #include "core/manifests/share.h"
+#include "core/manifests/tuning.h"
+#include "core/paxos/snapshots.h"
 #include "wire/draft.h"
 #include "wire/extent.h"
 #include "wire/packed.h"
@@ -82,6 +85,33 @@ Catalog::Change deletion_of(const wire::Manifest& manifest, bool is_expiry, Revi
   return change;
 }
 
+std::set<uint64_t> forkable_snapshots(const wire::Manifest& manifest) {
+  std::set<uint64_t> ids;
+  for (const wire::Snapshot& snapshot : manifest.forkable().snapshots()) {
+    if (!snapshot.dropped()) ids.insert(snapshot.id());
+  }
+  return ids;
+}
+
+// Those that stop late forks of the snapshots which a change has dropped (F3).
+std::set<std::string> tombstones_for(std::set<uint64_t> forkable_before,
+                                     const wire::Manifest& manifest) {
+  for (const wire::Snapshot& snapshot : manifest.forkable().snapshots()) {
+    if (!snapshot.dropped()) forkable_before.erase(snapshot.id());
+  }
+  if (forkable_before.size() > kMaxTombstonesOfSnapshots) return {tombstone_of(manifest.name())};
+  std::set<std::string> keys;
+  for (const uint64_t id : forkable_before) keys.insert(tombstone_of(manifest.name(), id));
+  return keys;
+}
+
+// The names that a new session gets.
+std::vector<std::string> names_of(const wire::Manifest& created) {
+  std::vector names{created.name()};
+  if (created.stage() == wire::Manifest::PUBLISHED) names.emplace_back(public_name(created.name()));
+  return names;
+}
+
 }  // namespace
 
 wire::Request hint_of(const std::string& name, const ManifestRead& read) {
@@ -99,6 +129,7 @@ struct Manifests::Attempt {
   bool is_announced = true;
   bool creates = false;
   uint64_t removed_id = 0;
+  std::string to_sweep;  // A session that may have a snapshot to remove afterwards.
   std::optional<Error> error;
 
   std::optional<Catalog::Change> change_to(const wire::Manifest& manifest,
@@ -120,8 +151,10 @@ struct Manifests::Attempt {
 Manifests::Manifests(Runtime runtime, Transport& transport, Catalog& catalog,
                      const Membership& membership)
     : catalog_(catalog),
+      membership_(membership),
       announcer_(runtime, transport, membership),
-      departures_(runtime.clock, catalog, membership) {}
+      departures_(runtime.clock, catalog, membership),
+      sweeper_(runtime, catalog, *this) {}
 
 Pending Manifests::get(std::string_view name, Consistency consistency,
                        Callback<ManifestRead> done) {
@@ -163,16 +196,17 @@ Pending Manifests::carry_over(const ManifestRead& read, wire::Manifest retraced,
 }
 
 Pending Manifests::get_many(const std::vector<std::string>& names, Consistency consistency,
-                            Callback<ManifestReads> done) {
+                            Callback<ManifestReads> done, bool even_if_unrecovered) {
   std::vector<std::string> keys;
   keys.reserve(names.size());
   for (const std::string& name : names) keys.push_back(key_of(name));
-  return catalog_.get_each(std::move(keys), consistency, [this, done](const auto& items) {
+  return catalog_.get_each(std::move(keys), consistency, [=, this](const auto& items) {
     if (!items) return done(items.error());
     ManifestReads reads;
     for (const auto& item : *items) {
       Result<ManifestRead>& read = reads.emplace_back(parse_one_of_many(item, catalog_.stamp()));
-      if (read && read->manifest && awaits_recovery(*read->manifest)) read = not_recovered_yet();
+      if (read && read->manifest && awaits_recovery(*read->manifest) && !even_if_unrecovered)
+        read = not_recovered_yet();
     }
     done(std::move(reads));
   });
@@ -197,19 +231,25 @@ Pending Manifests::prove(const std::vector<std::string>& names, std::vector<Revi
       });
 }
 
-Error Manifests::lost_change(Revision changed_at) {
-  return catalog_.went_back(
-      fmt::format("etcd went back: it has lost the change at revision {}", changed_at));
-}
+Error Manifests::lost_change(Revision changed_at) { return catalog_.lost_change(changed_at); }
 
 Pending Manifests::create(wire::Manifest manifest, Revision prepared_at,
                           Callback<ManifestOutcome> done, std::vector<KvCondition> only_if) {
-  only_if.push_back({tombstone_of(manifest.name()), KvCondition::Is::kBelow, prepared_at + 1});
-  const auto attempt = std::make_shared<Attempt>();
+  std::vector<KvWrite> writes;
+  for (const std::string& name : names_of(manifest)) {
+    only_if.push_back({tombstone_of(name), KvCondition::Is::kBelow, prepared_at + 1});
+    if (name == manifest.name()) continue;
+    only_if.push_back(is_still_at(name, 0));
+    writes.push_back(write_of(key_of(name), link_to(name, manifest.id())));
+  }
+  if (!manifest.bases().empty()) writes.push_back({reference_of(manifest), ""});
+  const auto attempt = std::make_shared<Attempt>(Attempt{.creates = true});
   auto edit = [=](const Catalog::Item& item) -> std::optional<Catalog::Change> {
     *attempt = {.creates = true};
     if (item.value || prepared_at < 0 || prepared_at > item.as_of) return std::nullopt;
-    return attempt->change_to(manifest, only_if);
+    auto change = attempt->change_to(manifest, only_if);
+    if (change) change->also_write = writes;
+    return change;
   };
   return swap(manifest.name(), attempt, std::move(edit), Urgency::kForeground, std::move(done));
 }
@@ -223,12 +263,28 @@ Pending Manifests::refuse_late_creates(std::string_view name, Callback<Ok> done)
       });
 }
 
-Pending Manifests::deleted_since(std::string_view name, Revision revision, Callback<bool> done) {
-  return catalog_.get({tombstone_of(name)}, Consistency::kLogged,
-                      [revision, done](const auto& items) {
-                        if (!items) return done(items.error());
-                        done(items->front().changed_at > revision);
-                      });
+Pending Manifests::deleted_since(const wire::Manifest& created, Revision revision,
+                                 Callback<bool> done) {
+  std::vector<std::string> keys;
+  for (const std::string& name : names_of(created)) keys.push_back(tombstone_of(name));
+  return catalog_.get(keys, Consistency::kLogged, [revision, done](const auto& items) {
+    if (!items) return done(items.error());
+    done(std::ranges::max(*items, {}, &Catalog::Item::changed_at).changed_at > revision);
+  });
+}
+
+// The manifest's own revision would not do: a parent that takes a snapshot every few milliseconds
+// would starve its forks.
+std::vector<KvCondition> Manifests::is_still_forkable(const wire::Base& base, Revision as_of) {
+  return {{tombstone_of(base.session()), KvCondition::Is::kBelow, as_of + 1},
+          {tombstone_of(base.session(), base.snapshot()), KvCondition::Is::kBelow, as_of + 1}};
+}
+
+Pending Manifests::has_forks(std::string_view name, Callback<bool> done) {
+  const Catalog::Scan scan{.prefix = forks_of(name), .limit = 1, .keys_only = true};
+  return catalog_.scan(scan, Consistency::kLogged, [done](const Result<Catalog::Page>& page) {
+    page ? done(!page->items.empty()) : done(page.error());
+  });
 }
 
 // An edit that turns out to delete a published draft is run again once its link has been read.
@@ -267,19 +323,46 @@ class Manifests::Updating : public Operation {
       return std::nullopt;
     }
     attempt_->old_holders = nodes_of(manifest);
+    const SlotLayout layout(manifest);
+    const NodeId first = first_holder(manifest);
+    const std::set<uint64_t> forkable_before = forkable_snapshots(manifest);
     const EditAction verdict = edit_(manifest);
     if (verdict == EditAction::kLeave) return std::nullopt;
     attempt_->is_announced = verdict != EditAction::kSwapQuietly;
-    const bool is_expiry = verdict == EditAction::kExpire;
-    if (verdict == EditAction::kDelete || is_expiry) {
-      needs_link_ =
-          manifest.stage() == wire::Manifest::PUBLISHED && manifest.heir() == 0 && !linked_at_;
-      if (needs_link_) return std::nullopt;
-      attempt_->removed_id = manifest.id();
-      return deletion_of(manifest, is_expiry, linked_at_.value_or(0), only_if_);
-    }
+    if (verdict == EditAction::kDelete || verdict == EditAction::kExpire)
+      return removal_of(manifest, verdict == EditAction::kExpire);
     auto change = attempt_->change_to(manifest, only_if_);
-    if (change) change->also_write = also_write_;
+    if (!change) return std::nullopt;
+    change->also_write = also_write_;
+    for (const std::string& tombstone : tombstones_for(forkable_before, manifest)) {
+      change->also_write.push_back(write_of(tombstone, "1"));
+      attempt_->to_sweep = name_;
+    }
+    if (raw(first) != manifests_.membership_.self().node() && layout.has_moved_in(manifest))
+      change->also_write.push_back({deputy_key(first), ""});
+    return change;
+  }
+
+  std::optional<Catalog::Change> removal_of(wire::Manifest& manifest, bool is_expiry) {
+    const bool stays = !may_remove_manifest(manifest);
+    if (stays && is_retired(manifest)) return std::nullopt;
+    needs_link_ =
+        manifest.stage() == wire::Manifest::PUBLISHED && manifest.heir() == 0 && !linked_at_;
+    if (needs_link_) return std::nullopt;
+    Catalog::Change change = deletion_of(manifest, is_expiry, linked_at_.value_or(0), only_if_);
+    if (stays) {
+      retire(manifest, manifest.recoveries());
+      const auto retired = attempt_->change_to(manifest, {});
+      if (!retired) return std::nullopt;
+      change.value = retired->value;
+      attempt_->to_sweep = name_;
+      return change;
+    }
+    attempt_->removed_id = manifest.id();
+    if (!manifest.bases().empty()) {
+      change.also_write.push_back({reference_of(manifest), std::nullopt});
+      attempt_->to_sweep = manifest.bases().rbegin()->session();
+    }
     return change;
   }
 
@@ -315,7 +398,14 @@ Pending Manifests::update(std::string_view name, SessionId id, Edit edit, Urgenc
 }
 
 bool Manifests::owns_key(std::string_view key) {
-  return key.starts_with(kManifestKeyPrefix) || key.starts_with(kTombstoneKeyPrefix);
+  return key.starts_with(kManifestKeyPrefix) || key.starts_with(kTombstoneKeyPrefix) ||
+         key.starts_with(kDeputyKeyPrefix) || key.starts_with(kForkKeyPrefix);
+}
+
+Pending Manifests::read_deputy_key(Callback<Catalog::Item> done) {
+  return catalog_.get(
+      {deputy_key(NodeId{membership_.self().node()})}, Consistency::kLinearizable,
+      [done](const auto& items) { items ? done(items->front()) : done(items.error()); });
 }
 
 KvCondition Manifests::is_still_at(std::string_view name, Revision changed_at) {
@@ -345,6 +435,7 @@ Pending Manifests::erase_damaged(std::string_view name, Revision damaged_at, Cal
 Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Catalog::Edit edit,
                         Urgency urgency, Callback<ManifestOutcome> done) {
   auto on_outcome = [this, name, attempt, done](const Result<Catalog::Outcome>& outcome) {
+    if (!attempt->to_sweep.empty()) sweeper_.sweep_soon(attempt->to_sweep);
     if (!outcome) return done(outcome.error());
     if (attempt->error) return done(*attempt->error);
     auto now = parse(outcome->item, catalog_.stamp());
@@ -360,7 +451,8 @@ Pending Manifests::swap(std::string name, std::shared_ptr<Attempt> attempt, Cata
     done(ManifestOutcome{outcome->applied, *std::move(now), outcome->was_resent});
   };
   return catalog_.update(key_of(name), std::move(edit), urgency, std::move(on_outcome),
-                         patience_of_ ? patience_of_(name) : Duration{});
+                         patience_of_ ? patience_of_(name) : Duration{},
+                         /*is_likely_absent=*/attempt->creates);
 }
 
 Pending Manifests::list(std::string_view prefix, std::string_view after, Consistency consistency,

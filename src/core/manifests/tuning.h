@@ -28,17 +28,31 @@ inline constexpr size_t kMaxHintsInBatch = 16;
 inline constexpr Duration kHintTimeout = 5s;
 inline constexpr size_t kMaxHintsInFlight = 8192;
 
+// Snapshots (snapshot_sweeper.cc).
+
+// A sweep waits this long, so that it covers many drops or many forks that have gone. A line of 32
+// retired ancestors then goes in about a minute.
+inline constexpr Duration kSnapshotsSweptAfter = 2s;
+inline constexpr size_t kSweepsAtOnce = 16;
+inline constexpr size_t kMaxSweepsWaiting = 65536;  // Further ones are left to their stewards.
+inline constexpr uint32_t kForkKeysPerPage = 512;
+// A change that drops more writes one tombstone for all, which holds up the forks of the others.
+inline constexpr size_t kMaxTombstonesOfSnapshots = 8;
+
 // Transactions that many changes share (clerks.cc, group_commit.cc).
 
 // This is well within etcd's limit for a request.
 inline constexpr size_t kMaxGroupBytes = 512 * kKiB;
-// At etcd's full pace, a clerk among 4,000 nodes then spends about a tenth of a core.
-inline constexpr size_t kMembersPerClerk = 256;
+// At etcd's full pace, each of the most clerks spends about a tenth of a core. With more, their
+// groups would not fill.
+inline constexpr size_t kMembersPerClerk = 64;
+inline constexpr size_t kMostClerks = 16;
 inline constexpr size_t kMaxCommitsOfAClerk = 8192;
-// A caller whose answer is due pings its clerk this often, and does without it after this much
-// silence. It then goes to etcd itself for as long as gossip needs to report a death.
+// A caller whose answer is due pings its clerk this often. A change that somebody waits for does
+// without the clerk after this much silence.
 inline constexpr Duration kClerkWatchPeriod = 250ms;
 inline constexpr Duration kClerkSilentAfter = 500ms;
+// After a clerk has failed, all changes go to etcd for as long as gossip needs to report a death.
 inline constexpr Duration kClerkAvoidedFor = 4s;
 
 }  // namespace shardkeep

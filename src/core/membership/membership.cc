@@ -25,14 +25,14 @@ Membership::Membership(Peers& peers, Catalog& catalog)
       process_(runtime_.random.next()),
       member_list_(peers, [this](const KnownMember& peer) { on_change(peer); }) {}
 
-void Membership::join(const wire::Member& self) {
+void Membership::join(const wire::Member& self, Claimant& claimant) {
   check(!poller_, "a node joins once");
   *own_.mutable_member() = self;
   peers_.set_cluster(cluster());
   LocalMember& node = *this;
   poller_.emplace(peers_, member_list_, node);
   if (!is_well_formed(self)) return;
-  registrar_.emplace(peers_, catalog_, member_list_, node);
+  registrar_.emplace(peers_, catalog_, member_list_, node, claimant);
 }
 
 wire::Gossip Membership::greeting() const {
@@ -83,6 +83,12 @@ void Membership::register_after(Revision revision) {
   if (registrar_ && revision > own_.registered_at()) registrar_->register_again();
 }
 
+void Membership::give_up_cold_votes() {
+  if (self().cold_incarnations().empty()) return;
+  own_.mutable_member()->clear_cold_incarnations();
+  if (registrar_) registrar_->register_again();
+}
+
 void Membership::before_replacing(const wire::Rumour& record) {
   if (!excludes_us(record.member()) || record.registered_at() <= renewed_for_) return;
   renewed_for_ = record.registered_at();
@@ -92,6 +98,7 @@ void Membership::before_replacing(const wire::Rumour& record) {
   runtime_.counters.add("membership.renewed");
   const bool by_an_operator =
       member.node() == self().node() && !keeps_its_fragments(member, epoch());
+  own_.mutable_member()->clear_cold_incarnations();
   if (renew_) own_.mutable_member()->set_incarnation(raw(renew_(by_an_operator)));
 }
 
@@ -289,9 +296,9 @@ std::string Membership::alarm() const {
   }
   if (registrar_ && !registrar_->namesake().empty()) {
     return fmt::format(
-        "this node does not join, because the member {} is running at {}. Delete this node's "
+        "this node does not join, because the member {0} is running at {1}. Delete this node's "
         "folder and its arena, and give it a name or a cluster of its own. To replace that member, "
-        "stop it, and then restart this node",
+        "stop it, run `shardkeep forget {0}`, and then restart this node",
         self().name(), registrar_->namesake());
   }
   if (!twin_.empty()) {

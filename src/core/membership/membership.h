@@ -2,7 +2,7 @@
 //
 // etcd keeps the member records and the settings, but nodes learn them, and each other's health, by
 // gossip. So an outage of etcd changes no hint, and etcd's load does not grow with the square of
-// the cluster's size. journal/membership.md has the reasons and the figures.
+// the cluster's size. journal/decisions/membership/membership.md has the reasons and the figures.
 #pragma once
 
 #include <functional>
@@ -25,8 +25,8 @@ class Membership : LocalMember {
 
   // Registers this node, and retries for as long as it takes. A node that was a member before
   // rejoins without a quorum. Call this once, after the catalog is open and the incarnation is
-  // settled.
-  void join(const wire::Member& self);
+  // settled. The claimant must outlive this.
+  void join(const wire::Member& self, Claimant& claimant);
 
   // Whether the list has caught up with the member records as they were when this node joined.
   bool ready() const;
@@ -69,7 +69,6 @@ class Membership : LocalMember {
                                         std::optional<Revision> unless_changed_after = {});
 
   bool has_registered() const { return registrar_ && registrar_->has_registered(); }
-  bool lacks_its_volume() const { return registrar_ && registrar_->lacks_its_volume(); }
   // Whether it has heard that it has departed, or that another node has its name, and has not
   // registered since.
   bool is_excluded() const { return excluded_at_ > own_.registered_at(); }
@@ -80,6 +79,8 @@ class Membership : LocalMember {
   void on_exclusion(Renew renew) { renew_ = std::move(renew); }
   // Registers again, unless this node's record is later than that revision.
   void register_after(Revision revision);
+  // Tells the others that its disk has turned out to be an old copy (R17).
+  void give_up_cold_votes();
 
   // Takes a member off every list. Its record stays in etcd, marked as departed, so that old
   // gossip cannot bring it back. Only a new incarnation can, by registering. See forget.h.

@@ -6,15 +6,14 @@
 
 #include "base/backoff.h"
 #include "base/hash.h"
+#include "core/catalog/roster.h"
 #include "core/membership/tuning.h"
 
 namespace shardkeep {
 namespace {
 
-constexpr const char* kPrefix = "members/";
-
 // Keys are in the order of a hash, so any page is a fair sample of the racks.
-std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kPrefix, hash); }
+std::string key_at(uint64_t hash) { return fmt::format("{}{:016x}/", kMemberKeyPrefix, hash); }
 
 std::string key_of(NodeId node) { return fmt::format("stops/{:016x}", raw(node)); }
 
@@ -31,39 +30,38 @@ void keep_addresses_of(const wire::Rumour& last, wire::Member& record) {
   entry.set_taken_at(taken_at);
 }
 
-// A new id in another folder may also be that member's machine, which was given a wrong path.
-bool lacks_the_volume_of(const wire::Member& other, const wire::Member& self) {
-  if (self.moved_at_ms() > other.moved_at_ms() || other.departed()) return false;
-  if (other.folder() == self.folder())
-    return other.volume() != 0 && other.volume() != self.volume();
-  return other.folder() != 0 && self.folder() != 0 && other.node() != self.node();
-}
-
 }  // namespace
 
 std::string member_key(const std::string& name) { return key_at(hash_of(name)) + name; }
 
+KvRange some_member_keys(const std::string& prefix, uint32_t limit) {
+  return {
+      .key = prefix + kMemberKeyPrefix, .end = prefix + kMemberKeyPrefix + '\xff', .limit = limit};
+}
+
 Pending read_member_records(Catalog& catalog, Callback<MemberRecords> done) {
-  return catalog.scan({.prefix = kPrefix}, Consistency::kLinearizable, [done](const auto& page) {
-    if (!page) return done(page.error());
-    MemberRecords all;
-    for (const Catalog::Item& item : page->items) {
-      all.as_of = item.as_of;
-      if (!all.members.emplace_back().ParseFromString(*item.value)) {
-        return done(Error{ErrorCode::kUnavailable, item.key + " is damaged in etcd"});
-      }
-    }
-    done(std::move(all));
-  });
+  return catalog.scan(
+      {.prefix = kMemberKeyPrefix}, Consistency::kLinearizable, [done](const auto& page) {
+        if (!page) return done(page.error());
+        MemberRecords all;
+        for (const Catalog::Item& item : page->items) {
+          all.as_of = item.as_of;
+          if (!all.members.emplace_back().ParseFromString(*item.value)) {
+            return done(Error{ErrorCode::kUnavailable, item.key + " is damaged in etcd"});
+          }
+        }
+        done(std::move(all));
+      });
 }
 
 Registrar::Registrar(Peers& peers, Catalog& catalog, const MemberList& member_list,
-                     LocalMember& node)
+                     LocalMember& node, Claimant& claimant)
     : runtime_(peers.runtime()),
       peers_(peers),
       catalog_(catalog),
       member_list_(member_list),
       node_(node),
+      claimant_(claimant),
       next_page_(runtime_.random.next()) {
   register_self();
 }
@@ -82,33 +80,65 @@ Revision Registrar::has_vacated(const Address& address) const {
   return latest;
 }
 
+// Only this node writes its stamp, so that need not be read with the record.
 void Registrar::register_self() {
-  const auto edit = [this](const Catalog::Item& item) -> std::optional<Catalog::Change> {
-    if (item.value) {
-      predecessor_.emplace().set_registered_at(item.changed_at);
-      std::ignore = predecessor_->mutable_member()->ParseFromString(*item.value);
-      const wire::Member& other = predecessor_->member();
-      const bool may_be_running = other.node() != node_.self().node() && !other.departed() &&
-                                  other.address() != node_.self().address();
-      const bool is_silent =
-          other.node() == silent_namesake_.node() && other.address() == silent_namesake_.address();
-      if (may_be_running && !is_silent) return std::nullopt;
-      lacks_its_volume_ = !has_registered_ && lacks_the_volume_of(other, node_.self());
-      if (lacks_its_volume_) return std::nullopt;
-      node_.before_replacing(*predecessor_);
+  if (has_registered_ || !node_.self().has_disk()) return swap_record({});
+  registering_ =
+      catalog_.get({DiskStamp::key_of(NodeId{node_.self().node()})}, Consistency::kLogged,
+                   [this](const auto& items) {
+                     items ? swap_record(DiskStamp::parse(items->front().value)) : register_later();
+                   });
+}
+
+std::optional<Catalog::Change> Registrar::edit_record(const Catalog::Item& item, DiskStamp stamp) {
+  const wire::Claim claim = claimant_.claim();
+  Catalog::Change change;
+  uint64_t handovers = 1;
+  objection_.clear();
+  if (item.value) {
+    predecessor_.emplace().set_registered_at(item.changed_at);
+    std::ignore = predecessor_->mutable_member()->ParseFromString(*item.value);
+    const wire::Member& other = predecessor_->member();
+    const bool is_another = other.node() != claim.node();
+    const bool may_be_running =
+        is_another && !other.departed() && other.address() != node_.self().address();
+    const bool is_silent =
+        other.node() == silent_namesake_.node() && other.address() == silent_namesake_.address();
+    if (may_be_running && !is_silent) return std::nullopt;
+    if (!claimant_.may_replace()) objection_ = objection_to(claim, other, stamp);
+    if (!objection_.empty()) return std::nullopt;
+    node_.before_replacing(*predecessor_);
+    const bool drops_its_disk = !is_another && other.has_disk() && !claim.has_disk();
+    if (drops_its_disk || is_another || other.departed()) {
+      wire::Stored renounced;
+      renounced.set_value(claimant_.renounce(stamp).text());
+      change.also_write = {
+          {DiskStamp::key_of(NodeId{claim.node()}), renounced.SerializeAsString()}};
     }
-    record_ = node_.self();
-    record_.clear_replaces_before();
-    if (item.value) keep_addresses_of(*predecessor_, record_);
-    is_new_ |= !item.value || predecessor_->member().node() != record_.node();
-    if (!is_new_) record_.set_replaces_before(replaces_before(*predecessor_, record_.address()));
-    return Catalog::Change{record_.SerializeAsString()};
-  };
+    handovers = std::max(handovers, other.handovers() + (is_another || drops_its_disk ? 1 : 0));
+  }
+  if (change.also_write.empty() && is_behind(claim, stamp)) claimant_.overtake(stamp);
+  record_ = node_.self();
+  record_.set_handovers(std::max(handovers, claim.handovers()));
+  record_.clear_replaces_before();
+  if (item.value) keep_addresses_of(*predecessor_, record_);
+  is_new_ |= !item.value || predecessor_->member().node() != record_.node();
+  if (!is_new_) record_.set_replaces_before(replaces_before(*predecessor_, record_.address()));
+  change.value = record_.SerializeAsString();
+  return change;
+}
+
+void Registrar::swap_record(DiskStamp stamp) {
+  const auto edit = [this, stamp](const Catalog::Item& item) { return edit_record(item, stamp); };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
-    if (lacks_its_volume_) return;
+    if (outcome && !objection_.empty())
+      return claimant_.on_refusal(refusal_of(node_.self().name(), objection_));
     if (outcome && !outcome->applied && predecessor_) return ask_namesake(predecessor_->member());
+    if (outcome && record_.cold_incarnations_size() != node_.self().cold_incarnations_size())
+      return register_later();
     if (outcome) {
       is_registered_ = has_registered_ = true;
+      claimant_.on_registration(record_.handovers());
       // The member list then has that node as replaced, so that this node's stewards do not wait
       // for it.
       if (predecessor_ && predecessor_->member().node() != node_.self().node()) {
@@ -121,12 +151,16 @@ void Registrar::register_self() {
       return expected_ ? read_settings(Consistency::kLinearizable)
                        : count(Consistency::kLinearizable);
     }
-    if (!reading_) count(Consistency::kAnyCopy);
-    registering_ =
-        runtime_.clock.after(runtime_.random.around(back_off()), [this] { register_self(); });
+    register_later();
   };
   registering_ =
       catalog_.update(member_key(node_.self().name()), edit, Urgency::kForeground, on_outcome);
+}
+
+void Registrar::register_later() {
+  if (!reading_) count(Consistency::kAnyCopy);
+  registering_ =
+      runtime_.clock.after(runtime_.random.around(back_off()), [this] { register_self(); });
 }
 
 // A member that is replaced counts as gone for good, with all its data. So a node takes over a name
@@ -149,7 +183,7 @@ void Registrar::ask_namesake(const wire::Member& member) {
 
 // This is the only read whose cost to etcd grows with the cluster.
 void Registrar::count(Consistency consistency) {
-  const Catalog::Scan scan{.prefix = kPrefix, .limit = 1, .keys_only = true};
+  const Catalog::Scan scan{.prefix = kMemberKeyPrefix, .limit = 1, .keys_only = true};
   reading_ = catalog_.scan(scan, consistency, [this, consistency](const auto& page) {
     if (!page) return read_again_after(back_off());
     expected_ = page->count;
@@ -179,7 +213,7 @@ void Registrar::read_page(Consistency consistency) {
   const uint64_t page = next_page_++ % pages;
   const uint64_t span = std::numeric_limits<uint64_t>::max() / pages;
   const Catalog::Scan scan{
-      .prefix = kPrefix,
+      .prefix = kMemberKeyPrefix,
       .after = key_at(page * span),
       .limit = 4 * std::max(kMembersPerPage, static_cast<uint32_t>(records() / pages)),
       .before = page + 1 < pages ? key_at((page + 1) * span) : ""};

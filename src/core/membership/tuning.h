@@ -1,4 +1,5 @@
-// The timeouts and thresholds of membership. journal/membership.md has the measurements.
+// The timeouts and thresholds of membership. journal/decisions/membership/membership.md has the
+// measurements.
 #pragma once
 
 #include "base/backoff.h"

@@ -17,6 +17,24 @@ bool precedes(const wire::Mark& a, const wire::Mark& b) {
          std::tuple(b.ballot(), length_of(b), b.closed(), b.compacting().serial());
 }
 
+wire::Mark rank_of(const wire::Mark& mark) {
+  wire::Mark rank;
+  rank.set_ballot(mark.ballot());
+  rank.mutable_last_run()->set_end(length_of(mark));
+  rank.set_closed(mark.closed());
+  if (mark.has_compacting()) rank.mutable_compacting()->set_serial(mark.compacting().serial());
+  return rank;
+}
+
+// A later run begins at or after the end of all that was chosen before its ballot.
+bool falls_short_of(const wire::Mark& later, const wire::Mark& chosen) {
+  const wire::Run& run = later.last_run();
+  const wire::Run& seen = chosen.last_run();
+  if (seen.end() == 0) return false;
+  if (run.ballot() == seen.ballot()) return run.end() < seen.end();
+  return run.ballot() < seen.ballot() || run.start() < seen.end();
+}
+
 bool includes(const wire::Run& run, RecordId record) {
   return run.start() <= record.number && record.number < run.end() &&
          run.ballot() == raw(record.ballot);

@@ -15,6 +15,12 @@ inline uint32_t length_of(const wire::Mark& mark) { return mark.last_run().end()
 
 // Marks are ordered by (ballot, length, closed), and then by the serial of `compacting`.
 bool precedes(const wire::Mark& a, const wire::Mark& b);
+// A mark with only those fields.
+wire::Mark rank_of(const wire::Mark& mark);
+
+// Whether a mark of the same extent lacks records of one that was chosen before it. That takes more
+// disks that go back unnoticed than the slack allows (R25).
+bool falls_short_of(const wire::Mark& later, const wire::Mark& chosen);
 
 // Whether the record is in that run. For records before a mark's last run, see runs.h.
 bool includes(const wire::Run& run, RecordId record);

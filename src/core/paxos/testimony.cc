@@ -11,10 +11,12 @@ namespace {
 
 using Kind = Ruling::Kind;
 
-// The index of a successor whose silent slots are a majority on their own, or 0.
+int count(SlotMask slots) { return static_cast<int>(slots.count()); }
+
+// The index of a successor that cannot be fenced without its silent slots, or 0.
 size_t beyond_fencing(const Testimonies& all) {
   for (size_t i = 1; i < all.size(); ++i) {
-    if (static_cast<int>(all[i].silent.count()) >= all[i].majority()) return i;
+    if (!all[i].is_fenced_but_for(all[i].silent)) return i;
   }
   return 0;
 }
@@ -29,6 +31,25 @@ size_t named_by(const wire::Mark& mark, const Testimonies& all) {
 
 }  // namespace
 
+bool Testimony::is_quorum(SlotMask slots) const {
+  return quorum.is_met_by({.warm = count(slots & ~cold), .cold = count(slots & cold)});
+}
+
+bool Testimony::is_fenced_but_for(SlotMask left) const {
+  const int forgetful = std::min(count(on_disk & ~left), quorum.slack());
+  return !quorum.is_met_by({.warm = count(left), .cold = forgetful});
+}
+
+// Memory forgets no end, so without disks it is enough that no majority avoids the ended slots.
+bool Testimony::is_exact() const {
+  const bool meet_every_majority = count(ended & ~on_disk) > quorum.slots - quorum.majority();
+  return !is_overtaken && (is_quorum(ended) || meet_every_majority);
+}
+
+bool Testimony::may_be_whole_on_disks() const {
+  return !is_overtaken && count(silent | voting | on_disk) >= quorum.all_but_t();
+}
+
 Ruling rule_on_recovery(const Testimonies& all) {
   check(!all.empty(), "a session has an open extent");
   const Testimony& open = all.front();
@@ -37,46 +58,26 @@ Ruling rule_on_recovery(const Testimonies& all) {
   // Only a chosen roll leads to records, so no other slot can know better.
   if (next != 0 && continues(all[next].highest, mark)) return {Kind::kFollow, next, true};
 
-  if ((open.silent | open.unchecked).any()) return {Kind::kAwait, 0};
-  if (next != 0 && (all[next].silent | all[next].unchecked).any()) return {Kind::kAwait, next};
+  if (open.silent.any()) return {Kind::kAwait, 0};
+  if (next != 0 && all[next].silent.any()) return {Kind::kAwait, next};
   if (const size_t other = beyond_fencing(all)) return {Kind::kAwait, other};
 
-  // A deletion that fewer slots remember may have failed, and the session been used since.
-  if (mark.deletion() && (open.is_exact() || open.holding_highest >= open.majority())) {
-    return {Kind::kDelete};
-  }
+  if (mark.deletion() && open.is_highest_sure()) return {Kind::kDelete};
   const bool went_no_further = !mark.has_successor() || (next != 0 && all[next].is_exact() &&
                                                          length_of(all[next].highest) == 0);
   return {Kind::kCut, 0, open.is_exact() && went_no_further};
 }
 
-Ruling rule_on_revival(const Testimonies& all) {
-  check(!all.empty(), "a session has an open extent");
-  const wire::Mark& mark = all.front().highest;
-  const size_t next = named_by(mark, all);
-  for (const size_t extent : {size_t{0}, next}) {
-    const Testimony& of = all[extent];
-    if (!of.suffice_for_revival(of.on_disk | of.unchecked | of.silent)) return {Kind::kUnproved};
-    if (!of.suffice_for_revival(of.on_disk)) return {Kind::kAwait, extent};
-  }
-  if (const size_t other = beyond_fencing(all)) return {Kind::kAwait, other};
-
-  if (mark.deletion()) return {Kind::kDelete};
-  if (next != 0 && continues(all[next].highest, mark)) return {Kind::kFollow, next, true};
-  const bool went_no_further =
-      !mark.has_successor() || (next != 0 && length_of(all[next].highest) == 0);
-  return went_no_further ? Ruling{Kind::kCut, 0, true} : Ruling{Kind::kUnproved};
-}
-
 Ruling rule_on_deletion(const Testimonies& all) {
   check(!all.empty(), "a session has an open extent");
-  if (all.front().may_have_majority() && !all.front().has_majority()) return {Kind::kAwait, 0};
+  if (all.front().may_have_quorum() && !all.front().has_quorum()) return {Kind::kAwait, 0};
   if (const size_t other = beyond_fencing(all)) return {Kind::kAwait, other};
   return {Kind::kDelete};
 }
 
 bool are_fenced(const Testimonies& all) {
-  return std::ranges::none_of(all, &Testimony::may_have_majority);
+  return std::ranges::all_of(
+      all, [](const Testimony& of) { return of.is_fenced_but_for(of.voting | of.silent); });
 }
 
 }  // namespace shardkeep

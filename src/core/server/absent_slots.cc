@@ -37,7 +37,6 @@ AbsentSlots::AbsentSlots(Runtime runtime, const Storage& store, Holder& holder,
 std::optional<wire::Reply> AbsentSlots::admit(wire::Request& request) {
   wire::SlotRef& slot = *absent_slot_of(request);
   const Name name{slot.session(), {ExtentId{slot.extent()}, slot.slot()}};
-  if (request.end().recoveries() > 0 && !cannot_be_undone(name)) return not_yet();
   if (const HoldingView* holding = store_.find(name.second)) {
     slot.set_incarnation(holding->state.incarnation());
     return std::nullopt;
@@ -62,11 +61,15 @@ AbsentSlots::Question& AbsentSlots::question_about(const Name& name) {
   return questions_.at(name);
 }
 
-// The node is being told of a revival (R18). It will free the slot, and would take it again from an
-// etcd that has lost the revival. But that etcd lacks the new stamp too, so the vote is doubted.
-bool AbsentSlots::cannot_be_undone(const Name& name) {
-  if (!stamper_) return true;
-  std::optional<Stamper::Ticket>& renewal = question_about(name).renewal;
+// The node would take the slot again, blank, from an etcd that has gone back unnoticed. But that
+// etcd lacks the new stamp too, so the vote is doubted (R28).
+bool AbsentSlots::may_free(HoldingKey key) {
+  const HoldingState& state = store_.find(key)->state;
+  if (!stamper_ || state.incarnation() == 0) return true;
+  const wire::Lineage lineage = state.parse_lineage();
+  const bool was_taken_late = lineage.has_code() && lineage.follows() == 0;
+  if (!was_taken_late) return true;
+  std::optional<Stamper::Ticket>& renewal = question_about({state.session(), key}).renewal;
   if (!renewal) renewal = stamper_->renew();
   return stamper_->has_renewed(*renewal);
 }

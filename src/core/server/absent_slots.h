@@ -22,6 +22,8 @@ class AbsentSlots {
   // For a request that has an `absent_slot_of`. Returns the reply, or else has rewritten the
   // request so that the holder can serve it.
   std::optional<wire::Reply> admit(wire::Request& request);
+  // For a holding that etcd no longer names.
+  bool may_free(HoldingKey key);
 
  private:
   using Name = std::pair<std::string, HoldingKey>;  // With the session that the caller claims.
@@ -32,7 +34,6 @@ class AbsentSlots {
   };
 
   Question& question_about(const Name& name);
-  bool cannot_be_undone(const Name& name);
   void ask_etcd();
   Question::State take(HoldingKey key, const ManifestRead& proof);
 

@@ -6,15 +6,14 @@
 
 namespace shardkeep {
 
-Admission::Admission(Peers& peers, Catalog& catalog, const Membership& membership)
-    : peers_(peers), catalog_(catalog), membership_(membership) {
+Admission::Admission(Peers& peers, Catalog& catalog, const Membership& membership,
+                     const Claimant& claimant)
+    : peers_(peers), catalog_(catalog), membership_(membership), claimant_(claimant) {
   ask_etcd_later();
   ask_a_member_later();
 }
 
-bool Admission::may_vote() const {
-  return (!is_waiting() || is_admitted_through_a_member_) && !membership_.is_excluded();
-}
+bool Admission::may_vote() const { return is_admitted() && !membership_.is_excluded(); }
 
 std::string Admission::alarm() const {
   if (may_vote() || clock_.now() - started_ < kAdmissionAlarmAfter) return "";
@@ -22,7 +21,7 @@ std::string Admission::alarm() const {
          "forgotten";
 }
 
-void Admission::handle(const wire::Admit& other, Responder respond) {
+void Admission::handle(const wire::Claim& other, Responder respond) {
   const auto place = reads_for_others_.emplace(reads_for_others_.end());
   *place = ask_etcd(other, [this, place, respond = std::move(respond)](const Result<bool>& admits) {
     const Pending finished = std::move(*place);
@@ -32,22 +31,17 @@ void Admission::handle(const wire::Admit& other, Responder respond) {
   });
 }
 
-wire::Admit Admission::self() const {
-  wire::Admit self;
-  self.set_name(membership_.self().name());
-  self.set_node(membership_.self().node());
-  return self;
-}
-
-Pending Admission::ask_etcd(const wire::Admit& who, Callback<bool> done) {
-  auto on_read = [node = who.node(),
-                  done = std::move(done)](const Result<std::vector<Catalog::Item>>& items) {
+Pending Admission::ask_etcd(const wire::Claim& who, Callback<bool> done) {
+  auto on_read = [who, done = std::move(done)](const Result<std::vector<Catalog::Item>>& items) {
     if (!items) return done(items.error());
+    const Catalog::Item& member = items->at(0);
     wire::Member record;
-    done(record.ParseFromString(items->front().value.value_or("")) && record.node() == node &&
-         !is_off_the_list(record) && items->back().changed_at < items->front().changed_at);
+    done(record.ParseFromString(member.value.value_or("")) && record.node() == who.node() &&
+         !is_off_the_list(record) && items->at(1).changed_at < member.changed_at &&
+         objection_to(who, record, DiskStamp::parse(items->at(2).value)).empty());
   };
-  return catalog_.get({member_key(who.name()), summons_key(NodeId{who.node()})},
+  const NodeId node{who.node()};
+  return catalog_.get({member_key(who.name()), summons_key(node), DiskStamp::key_of(node)},
                       Consistency::kLogged, std::move(on_read));
 }
 
@@ -55,7 +49,7 @@ Pending Admission::ask_etcd(const wire::Admit& who, Callback<bool> done) {
 void Admission::ask_etcd_later() {
   asking_etcd_ = clock_.after(kAskEtcdForAdmissionPeriod, [this] {
     if (!is_waiting()) return;
-    asking_etcd_ = ask_etcd(self(), [this](const Result<bool>& admits) {
+    asking_etcd_ = ask_etcd(claimant_.claim(), [this](const Result<bool>& admits) {
       is_admitted_ |= admits && *admits;
       ask_etcd_later();
     });
@@ -72,7 +66,7 @@ void Admission::ask_a_member_later() {
     }
     if (!others.empty()) {
       wire::Request request;
-      *request.mutable_admit() = self();
+      *request.mutable_admit() = claimant_.claim();
       Peer& other = peers_.at(others[peers_.runtime().random.below(others.size())]->member());
       asking_a_member_ = other.call(request, [this](const wire::Reply& reply) {
         is_admitted_through_a_member_ |= reply.status() == wire::Reply::OK;

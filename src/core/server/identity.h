@@ -5,6 +5,7 @@
 // A machine gets another name, rack or cluster by joining as a new node.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -14,7 +15,26 @@
 
 namespace shardkeep {
 
-// What a node is started as. Only the address and the zone may differ from one run to the next.
+// Where a node's storage is.
+struct Whereabouts {
+  bool operator==(const Whereabouts&) const = default;
+
+  std::string disk;  // Its folder, or empty. The two paths are only for messages.
+  std::string arena;
+  uint64_t boot = 0;            // Differs after each boot of the machine.
+  uint64_t place_of_arena = 0;  // Differs wherever the same arena or witness would not be found.
+};
+
+// What a node's next start must bring (R23).
+struct LastStart {
+  bool operator==(const LastStart&) const = default;
+
+  Whereabouts where = {};
+  Incarnation incarnation{};
+  uint64_t handovers = 0;  // As in wire::Member, at its last registration.
+};
+
+// What a node is started as. Its id, cluster, name and rack are the same in every run.
 struct NodeIdentity {
   NodeId node{};
   std::string cluster = "shardkeep";  // The cluster's name.
@@ -23,9 +43,8 @@ struct NodeIdentity {
   std::string rack;
   std::string zone;
   ClusterId cluster_id{};  // It may be left at zero once the record has it.
-  uint64_t folder = 0;     // These three are as in wire::Member, and may differ too.
-  uint64_t volume = 0;
-  uint64_t moved_at_ms = 0;
+  Whereabouts where = {};
+  bool may_replace = false;  // The operator gives up whatever this start lacks.
 };
 
 // Blank before the node's first start.
@@ -39,7 +58,9 @@ struct IdentityRecord {
   // etcd's own id, so that even a node that has rebooted notices a rollback. Zero until it is
   // known.
   uint64_t etcd_id = 0;
+  std::optional<LastStart> last_start = {};
 
+  uint64_t handovers() const { return last_start ? last_start->handovers : 0; }
   bool is_blank() const { return name.empty(); }
   bool operator==(const IdentityRecord&) const = default;
 };

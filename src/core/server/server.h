@@ -9,7 +9,10 @@
 #include "base/runtime.h"
 #include "core/catalog/catalog.h"
 #include "core/epoch/era.h"
+#include "core/membership/claim.h"
+#include "core/relay/settings.h"
 #include "core/server/identity.h"
+#include "core/server/upgrade.h"
 #include "shardkeep/result.h"
 #include "wire/packed.h"
 #include "wire/transport.h"
@@ -36,13 +39,14 @@ struct ServerSettings {
   Duration least_manifest_sweep_period{};
   // What the node is told that its cluster was founded with. It raises an alarm if that is wrong.
   wire::ClusterSettings founding;
+  relay::Settings relay;
 };
 
-class Server : public Service {
+class Server : public Service, Claimant {
  public:
   // Opens the arena, which is all zeros or what an earlier run of this node left, and begins to
   // start. Fails, with the arena untouched, if it is too small or belongs to another node, or if
-  // `disk` records another identity. The
+  // `disk` records another identity or other storage (R23). The
   // arena must be aligned to 8 bytes, and outlive the server and every payload that the server has
   // lent. The disk and the witness must outlive the server too. If the witness matches the arena,
   // the node keeps its votes (R4).
@@ -70,11 +74,16 @@ class Server : public Service {
   bool serving() const { return roles_ != nullptr; }
   // Whether it also knows the members, and so can answer for the catalog.
   bool ready() const;
-  bool lacks_its_volume() const;  // See Registrar.
+  bool has_registered() const;  // In this run.
+  // Empty, or why etcd does not let it have its name (R23). It then answers nobody, and should end,
+  // so that the next start finds a volume that has been mounted meanwhile.
+  const std::string& refusal() const { return refusal_; }
   // Once it is ready: empty, or what must happen before the next node may be taken down.
   std::string waiting_for() const;
   // How many members there are, up or down. 0 until it is ready.
   size_t fleet_size() const;
+  // How many of those that are up have this node's host in their address.
+  size_t nodes_on_this_host() const;
   // The extents of a session of which this node holds a part. They may be stale, or missing.
   std::vector<ExtentSize> cached_extents(const std::string& session) const;
   // Empty if this node does not know that member.
@@ -111,9 +120,16 @@ class Server : public Service {
          const ServerSettings& settings, const NodeIdentity& identity, IdentityStore& disk,
          std::unique_ptr<Storage> store, Witness& witness);
 
+  wire::Claim claim() const override;
+  bool may_replace() const override { return may_replace_; }
+  void overtake(DiskStamp in_etcd) override;
+  DiskStamp renounce(DiskStamp in_etcd) override;
+  void on_registration(uint64_t handovers) override;
+  void on_refusal(std::string why) override;
+
   void serve();
   void keep_saving_anchor();
-  void record_cluster();
+  void update_record();
   void save_anchor();
   void enter_later_epoch();
   void renew_incarnation();
@@ -131,6 +147,9 @@ class Server : public Service {
   const ServerSettings settings_;
   IdentityStore& disk_;
   Witness& witness_;
+  bool may_replace_;  // Until it has registered.
+  uint64_t handovers_;
+  std::string refusal_;
   std::string disk_alarm_;
   std::string host_alarm_;
   std::function<void(wire::UsagePage::Entry&)> add_quota_;
@@ -140,6 +159,7 @@ class Server : public Service {
   std::unique_ptr<disk::Gate> gate_;
   Catalog catalog_;
   epoch::EraTransport transport_;
+  Upgrade upgrade_;
   std::unique_ptr<Roles> roles_;  // Null unless it is serving.
   Pending step_;
   Pending look_;  // At etcd, for a later epoch.

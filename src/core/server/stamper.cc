@@ -1,21 +1,11 @@
 #include "core/server/stamper.h"
 
-#include <fmt/core.h>
-
-#include <charconv>
-
 #include "core/disk/tuning.h"
+#include "core/membership/claim.h"
 #include "core/server/tuning.h"
 
 namespace shardkeep {
 namespace {
-
-uint64_t stamp_in(const Catalog::Item& item) {
-  const std::string text = item.value.value_or("");
-  uint64_t stamp = 0;
-  std::from_chars(text.data(), text.data() + text.size(), stamp);
-  return stamp;
-}
 
 Duration period_for(uint64_t members) {
   return std::max<Duration>(disk::kLeastStampPeriod, members * disk::kStampPeriodPerMember);
@@ -24,12 +14,13 @@ Duration period_for(uint64_t members) {
 }  // namespace
 
 Stamper::Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, NodeId self,
-                 std::function<bool()> has_registered)
+                 std::function<bool()> has_registered, std::function<void()> on_doubt)
     : runtime_(runtime),
       catalog_(catalog),
       store_(store),
       has_registered_(std::move(has_registered)),
-      key_(fmt::format("disks/{:016x}", raw(self))) {
+      on_doubt_(std::move(on_doubt)),
+      key_(DiskStamp::key_of(self)) {
   draw();
 }
 
@@ -57,22 +48,27 @@ void Stamper::draw() {
 // read.
 void Stamper::swap() {
   const auto edit = [this](const Catalog::Item& item) {
-    const bool is_ours = stamp_in(item) == store_.disk_stamp();
-    return Catalog::Change{std::to_string(is_ours ? store_.next_disk_stamp() : stamp_in(item))};
+    const DiskStamp found = DiskStamp::parse(item.value);
+    const DiskStamp next{store_.next_disk_stamp(),
+                         std::max(found.count, store_.disk_stamp_count()) + 1};
+    return Catalog::Change{(found.value == store_.disk_stamp() ? next : found).text()};
   };
   const auto on_outcome = [this](const Result<Catalog::Outcome>& outcome) {
+    const DiskStamp found = outcome ? DiskStamp::parse(outcome->item.value) : DiskStamp();
     // An old copy that is refused as a member must not make the real disk look old.
     if (!outcome || !outcome->applied ||
-        (stamp_in(outcome->item) != store_.next_disk_stamp() && !has_registered_())) {
+        (found.value != store_.next_disk_stamp() && !has_registered_())) {
       const Duration period = period_for(catalog_.fleet_size());
-      const Duration pause = has_stamped_ ? period : period / disk::kFirstStampTriesPerPeriod;
+      const Duration pause =
+          store_.is_vouched_for() ? period : period / disk::kFirstStampTriesPerPeriod;
       step_ = runtime_.clock.after(runtime_.random.around(pause), [this] { swap(); });
       return;
     }
-    has_stamped_ = store_.compare_disk_stamp(stamp_in(outcome->item));
-    has_stamped_ ? wait_for_votes() : draw();
+    store_.raise_disk_stamp_count(found.count);
+    if (!store_.compare_disk_stamp(found.value)) on_doubt_();
+    store_.is_vouched_for() ? wait_for_votes() : draw();
   };
-  const Urgency urgency = has_stamped_ ? Urgency::kBackground : Urgency::kForeground;
+  const Urgency urgency = store_.is_vouched_for() ? Urgency::kBackground : Urgency::kForeground;
   step_ = catalog_.update(key_, edit, urgency, on_outcome);
 }
 

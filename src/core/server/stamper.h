@@ -10,7 +10,7 @@ namespace shardkeep {
 class Stamper {
  public:
   Stamper(Runtime runtime, Catalog& catalog, disk::DiskStore& store, NodeId self,
-          std::function<bool()> has_registered);
+          std::function<bool()> has_registered, std::function<void()> on_doubt);
 
   // Hurries the next stamps. Once it `has_renewed`, the disk passes for an old copy with any
   // snapshot of etcd from before the call.
@@ -27,8 +27,8 @@ class Stamper {
   Catalog& catalog_;
   disk::DiskStore& store_;
   const std::function<bool()> has_registered_;
+  const std::function<void()> on_doubt_;
   const std::string key_;
-  bool has_stamped_ = false;
   bool is_idle_ = false;
   uint64_t draws_ = 0;
   uint64_t committed_draws_ = 0;

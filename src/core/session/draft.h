@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/session/context/context.h"
+#include "core/session/context/doubt.h"
 #include "core/session/records/log.h"
 
 namespace shardkeep {
@@ -12,12 +13,14 @@ namespace shardkeep {
 [[nodiscard]] Pending keep_draft_alive(Context& context, const Log& log,
                                        uint64_t coming_ttl_ms = 0);
 
-// `on_sent` runs once the publication may take effect. From then on, only kExists is definite. A
+// `doubt` is raised once the publication may take effect, and only kExists dispels it. A
 // draft with a block that cannot be read is not published. After kExists or kLost it has been
-// discarded. `on_progress` is that of check_wholeness.
+// discarded. `on_progress` is that of check_wholeness. `on_named` gets the least generation that
+// has come with the name (R22).
 [[nodiscard]] Pending publish_draft(Context& context, const wire::SessionView& draft, bool replaces,
                                     Duration timeout, std::function<void()> on_progress,
-                                    std::function<void()> on_sent, Callback<Ok> done);
+                                    std::function<void(uint64_t)> on_named, Doubt& doubt,
+                                    Callback<Ok> done);
 
 // As discard_draft, for one that its creator has never tried to publish. It is deleted like a
 // session, because only that mark lets its nodes free it at once (R13).

@@ -6,13 +6,19 @@
 #include <map>
 #include <memory>
 
+#include "core/session/context/doubt.h"
 #include "core/session/read/reader.h"
 #include "core/session/write/change.h"
 #include "core/session/write/outbox.h"
+#include "shardkeep/changes.h"
+#include "shardkeep/snapshot.h"
 
 namespace shardkeep {
 
 class Compactor;
+class EarlyHold;
+class Follower;
+class SnapshotTaker;
 class Stream;
 class TtlSetter;
 class Writer;
@@ -28,8 +34,10 @@ class Handle {
   void start_as_creator(const wire::SessionView& view, const wire::Extent& first);
   [[nodiscard]] Pending start(const wire::SessionView& view, log_end::Action action,
                               Headers headers, Callback<Ok> done);
+  [[nodiscard]] Pending start_at_snapshot(const wire::SessionView& view, uint64_t snapshot,
+                                          Callback<Ok> done);
 
-  // The result is the index of the block that was changed.
+  // The result is the index of the block that was changed, or the length after a commit.
   void change(Change change, Duration timeout, Callback<uint32_t> done);
   // In the callback of a truncation: whether the blocks that it has brought back into the critical
   // window have their parity, and those of this handle's earlier truncations.
@@ -39,11 +47,21 @@ class Handle {
   void read(uint32_t index, std::optional<ByteSpan> into, Duration timeout, Callback<Block> done);
   void read_batch(std::vector<BlockToRead> blocks, Duration timeout, BatchCallback<BlockInfo> done);
   void refresh(Duration timeout, Callback<Ok> done);
+  void await_changes(Duration timeout, Callback<std::optional<Changes>> done);
   void set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<Ok> done);
+  void release(Duration timeout, Callback<Ok> done);
   // For a draft. `barrier` is an empty change, by which it waits for the writes ahead of it.
   void publish(Change barrier, bool replaces, Duration timeout, Callback<Ok> done);
   void discard(Duration timeout, Callback<Ok> done);
+  // Only the label and `keep_last` of the options count. An owner waits behind `barrier`.
+  void snapshot(const SnapshotOptions& options, Duration timeout, Callback<Snapshot> done,
+                Change barrier = {.kind = Change::Kind::kNothing});
+  // It is one write of the pipeline. `in_line` says of which, and the result is the new length.
+  void rewind(const Snapshot& to, Duration timeout, Callback<uint32_t> done, Change in_line = {});
   SessionOptions options() const;
+  // An owner's own, and otherwise those of the log's mark (R22).
+  const std::string& label() const;
+  uint64_t generation() const;
 
   // Stream describes the last two. An owner that gives `on_version` must have been listed.
   StreamId open_stream(Blocks which, StreamOptions options,
@@ -84,6 +102,7 @@ class Handle {
 
  private:
   struct Call {
+    Doubt doubt;
     Pending work;
     Pending deadline;
     std::function<void(Error)> fail;
@@ -91,6 +110,11 @@ class Handle {
 
   template <typename T, typename Start>
   void run(Duration timeout, Callback<T> done, Start start);
+  template <typename Start>
+  void run_change(Duration timeout, Callback<Ok> done, Start start);
+  std::optional<Error> why_no_snapshots() const;
+  std::optional<Error> what_is_wrong(const SnapshotOptions& options) const;
+  void begin_following();
   void become_owner(HandleId id);
   Pending finish_listing(Callback<Ok> done);
   void on_listing_ended(const Status& outcome);
@@ -108,11 +132,17 @@ class Handle {
   std::unique_ptr<Writer> writer_;
   std::unique_ptr<Compactor> compactor_;
   std::unique_ptr<TtlSetter> ttl_setter_;
+  std::unique_ptr<SnapshotTaker> snapshot_taker_;
+  std::string own_label_;
+  uint64_t own_generation_ = 0;
   std::optional<Coalescer<Ok>> observer_;  // Refreshes the log of a read-only handle.
+  std::unique_ptr<Follower> follower_;
   bool is_recovered_ = false;  // That has found a recovery, which fences the handle for good.
   std::optional<Status> listing_outcome_ = Ok{};
   std::optional<Coalescer<Ok>> listing_;
   Pending listing_watch_;
+  Pending listing_again_;
+  std::unique_ptr<EarlyHold> salvaged_version_;
   Pending keeping_draft_;
   bool is_an_unoffered_draft_ = false;  // It has created one, and has never tried to publish it.
   bool has_got_its_name_ = false;       // As a draft.

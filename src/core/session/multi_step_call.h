@@ -4,24 +4,29 @@
 #include <fmt/core.h>
 
 #include "core/session/context/context.h"
+#include "core/session/context/doubt.h"
 
 namespace shardkeep {
 
 template <typename T>
-class MultiStepCall : public Operation {
+class MultiStepCall : public ClientCall {
  public:
   MultiStepCall(Context& context, Duration timeout, Callback<T> done)
       : context_(context), done_(std::move(done)) {
-    deadline_ = context.runtime.clock.after(timeout, [this, timeout] {
-      on_timeout_.message = context_.catalog_client.with_last_failure(on_timeout_.message, timeout);
-      end(on_timeout_);
-    });
+    set_deadline(timeout);
     refusals_ = context.peers.heap_refusals().subscribe([this](const Error& why) {
-      end(Error{on_timeout_.code, why.message});
+      end(Error{ErrorCode::kUnavailable, why.message});
     });
   }
 
  protected:
+  void set_deadline(Duration timeout) {
+    deadline_ = context_.runtime.clock.after(timeout, [this, timeout] {
+      end(Error{ErrorCode::kUnavailable,
+                context_.catalog_client.with_last_failure(why_late_, timeout)});
+    });
+  }
+
   // Ends the call with an error, and returns false, if the name is invalid.
   bool accepts_name(const std::string& name) {
     if (!name.empty() && fits_session_name(name)) return true;
@@ -39,19 +44,18 @@ class MultiStepCall : public Operation {
     step_ = nullptr;
     deadline_ = nullptr;
     refusals_ = nullptr;
-    // A token may expire between two steps, and a refusal of the later one takes nothing back.
-    if (result.is(ErrorCode::kDenied) && on_timeout_.code == ErrorCode::kInDoubt) {
-      result = Error{ErrorCode::kInDoubt,
-                     "the change may have taken effect before a later step was denied: " +
-                         result.error().message};
-    }
-    finish(done_, std::move(result));
+    finish(done_, doubt_.apply(std::move(result)));
+  }
+
+  // For an error which proves that the change has not been made, and never will be.
+  void end_unchanged(Error error) {
+    doubt_.dispel();
+    end(std::move(error));
   }
 
   Context& context_;
   Pending step_;
-  Error on_timeout_{ErrorCode::kUnavailable,
-                    "no answer in time: check the seed addresses, and `shardkeep status`"};
+  std::string why_late_ = "no answer in time: check the seed addresses, and `shardkeep status`";
 
  private:
   Callback<T> done_;

@@ -19,7 +19,7 @@ class AskForPage : public MultiStepCall<wire::UsagePage> {
   }
 };
 
-class AskForUsage : public Operation {
+class AskForUsage : public ClientCall {
  public:
   AskForUsage(Context& context, const std::string& prefix, UsageBy by, Duration timeout,
               Callback<Usage> done)
@@ -66,8 +66,8 @@ class AskForUsage : public Operation {
 
 }  // namespace
 
-Pending ask_for_usage(Context& context, const std::string& prefix, UsageBy by, Duration timeout,
-                      Callback<Usage> done) {
+PendingCall ask_for_usage(Context& context, const std::string& prefix, UsageBy by, Duration timeout,
+                          Callback<Usage> done) {
   return std::make_unique<AskForUsage>(context, prefix, by, timeout, std::move(done));
 }
 

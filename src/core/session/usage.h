@@ -2,10 +2,11 @@
 #pragma once
 
 #include "core/session/context/context.h"
+#include "core/session/context/doubt.h"
 
 namespace shardkeep {
 
-[[nodiscard]] Pending ask_for_usage(Context& context, const std::string& prefix, UsageBy by,
-                                    Duration timeout, Callback<Usage> done);
+[[nodiscard]] PendingCall ask_for_usage(Context& context, const std::string& prefix, UsageBy by,
+                                        Duration timeout, Callback<Usage> done);
 
 }  // namespace shardkeep

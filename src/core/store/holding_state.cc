@@ -72,6 +72,8 @@ void HoldingState::set_vote(const wire::Vote& vote) {
   has_abridged_successor_ = mark.has_successor() && mark.successor().extent().slots().empty();
   is_over_ = mark.closed() || vote.ended();
   is_written_ = mark.last_run().end() > 0;
+  has_mark_ = vote.has_mark();
+  has_label_ = !mark.ownership().label().empty();
 }
 
 }  // namespace shardkeep

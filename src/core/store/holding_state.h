@@ -24,6 +24,9 @@ class HoldingState {
   // Whether the slot votes in an open extent, and whether its mark has records.
   bool is_open() const { return incarnation() != 0 && !is_over_; }
   bool is_written() const { return is_written_; }
+  // Whether the slot has accepted a mark, and whether that has an owner's label (R22).
+  bool has_mark() const { return has_mark_; }
+  bool has_label() const { return has_label_; }
   bool is_its_vote(const wire::Vote& vote) const;
   size_t stored_bytes() const;
 
@@ -49,6 +52,8 @@ class HoldingState {
   bool has_abridged_successor_ : 1 = false;
   bool is_over_ : 1 = false;
   bool is_written_ : 1 = false;
+  bool has_mark_ : 1 = false;
+  bool has_label_ : 1 = false;
 };
 
 }  // namespace shardkeep

@@ -25,6 +25,7 @@ class Store::Recovery {
     }
     attach_headers();
     attach_fragments();
+    for (const auto& [key, holding] : store_.holdings_) store_.count_in_index(holding, 1);
     for (const Place place : leftovers_) store_.arena_.remove_entry(place);
   }
 

@@ -83,6 +83,11 @@ class Storage {
   // The calls that follow need a holding that exists. They ignore records that do not.
   virtual void erase(HoldingKey key) = 0;
   [[nodiscard]] virtual bool set_vote(HoldingKey key, const wire::Vote& vote) = 0;
+  // The same, and until the next vote there is room for a mark with a label of that size (R22).
+  [[nodiscard]] virtual bool set_vote_with_room(HoldingKey key, const wire::Vote& vote,
+                                                size_t /*label_bytes*/) {
+    return set_vote(key, vote);
+  }
   virtual void set_stamp(HoldingKey key, uint64_t stamp) = 0;
 
   // Memory that put() takes without a copy, or none.

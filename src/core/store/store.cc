@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "coding/checksum.h"
 #include "wire/extent.h"
+#include "wire/ownership.h"
 
 namespace shardkeep {
 namespace {
@@ -21,10 +22,21 @@ constexpr size_t kRoomForAVoteBytes = 120;
 // What a slot has beyond the one before it: a lineage, two more cuts, and its notes.
 constexpr size_t kGrowthOfASlotBytes = 160;
 
+// In a few steps, so that labels of about one length share their holes. Without a label, a few
+// winners fit beside a usual vote, and padding for more would use up the reserves.
+size_t room_for_claims(const wire::Mark& mark, size_t label_bytes) {
+  constexpr size_t kStepBytes = 64;
+  constexpr size_t kWinnersBytes = 2 + sizeof(uint64_t) * kMaxWinners;
+  label_bytes = std::max(label_bytes, mark.ownership().label().size());
+  if (mark.closed() || label_bytes == 0) return 0;
+  return round_up(label_bytes + kWinnersBytes, kStepBytes);
+}
+
 // A holding's entry has the size of its largest usual vote from the start. Each new version then
 // fits the hole that another has left, so a full node can take any number of votes (R12).
-wire::StoredEntry holding_entry(HoldingKey key, const wire::StoredHolding& state,
-                                uint64_t version) {
+// It grows only for a longer label, into the room that is held for rolls (R22).
+wire::StoredEntry holding_entry(HoldingKey key, const wire::StoredHolding& state, uint64_t version,
+                                size_t label_bytes = 0) {
   wire::StoredEntry entry = entry_of(key);
   wire::StoredHolding& holding = *entry.mutable_holding() = state;
   wire::Vote& lasting = *holding.mutable_vote();
@@ -33,7 +45,8 @@ wire::StoredEntry holding_entry(HoldingKey key, const wire::StoredHolding& state
   lasting.clear_touch();
   lasting.clear_recoveries();
   if (lasting.dropped_in() != 0) lasting.Clear();  // A stub must need no more than its slot had.
-  const size_t room = round_up(bytes_for(entry) + kRoomForAVoteBytes, kEntryAlignment);
+  const size_t vote_bytes = kRoomForAVoteBytes + room_for_claims(state.vote().mark(), label_bytes);
+  const size_t room = round_up(bytes_for(entry) + vote_bytes, kEntryAlignment);
   holding = state;
   entry.set_version(version);
   constexpr size_t kMostFramingBytes = 4;  // What is then missing is lost in the alignment.
@@ -128,6 +141,7 @@ bool Store::adopt(HoldingKey key, const wire::StoredHolding& state) {
     holding.entry = *entry;
     holding.created_at = runtime_.clock.now();
     count_successor(holding, 1);
+    count_in_index(holding, 1);
   }
   begin_generation(key, holding_at(key));
   return true;
@@ -139,6 +153,7 @@ void Store::erase(HoldingKey key) {
   check(session != sessions_.end() && session->second.contains(key),
         "a holding is listed under its session");
   count_successor(holding, -1);
+  count_in_index(holding, -1);
   // Remove the holding's entry first. After a crash, recovery removes records that have no holding.
   arena_.remove_entry(holding.entry);
   for (auto& [id, record] : holding.records) {
@@ -151,15 +166,15 @@ void Store::erase(HoldingKey key) {
   holdings_.erase(key);
 }
 
-bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
+bool Store::set_vote_with_room(HoldingKey key, const wire::Vote& vote, size_t label_bytes) {
   Holding& holding = holding_at(key);
   // Skip the write if nothing changes, because an owner repeats its mark with every read.
   if (holding.state.is_its_vote(vote)) return true;
   wire::StoredHolding state = holding.state.parse();
   *state.mutable_vote() = vote;
+  const auto entry = [&] { return holding_entry(key, state, holding.version + 1, label_bytes); };
   const auto store = [&](Purpose purpose) {
-    return replace_entry(holding_entry(key, state, holding.version + 1), holding.entry,
-                         holding.version, purpose);
+    return replace_entry(entry(), holding.entry, holding.version, purpose);
   };
   count_successor(holding, -1);
   // A roll that some slots have accepted must be finished before the session can be used again. If
@@ -167,9 +182,16 @@ bool Store::set_vote(HoldingKey key, const wire::Vote& vote) {
   bool is_stored = vote.mark().has_successor() && store(Purpose::kRoll);
   if (!is_stored) {
     if (vote.mark().has_successor()) abridge_successor(*state.mutable_vote()->mutable_mark());
-    is_stored = store(Purpose::kVote);
+    // A label must leave the reserves to truncations, deletions and resumes that have none.
+    const bool has_a_label = label_bytes > 0 || !vote.mark().ownership().label().empty();
+    const bool grows_for_a_label =
+        !vote.mark().closed() && has_a_label &&
+        bytes_for(entry()) > round_up(holding.entry.size(), kEntryAlignment);
+    is_stored = store(grows_for_a_label ? Purpose::kRoll : Purpose::kVote);
   }
+  count_in_index(holding, -1);
   if (is_stored) holding.state.set_vote(vote);
+  count_in_index(holding, 1);
   count_successor(holding, 1);
   return is_stored;
 }
@@ -183,7 +205,8 @@ void Store::count_successor(const Holding& holding, int sign) {
   const size_t slots = state.is_written() ? 2 : std::min<size_t>(state.position(), 1);
   const size_t bytes =
       std::max(slots * (holding.entry.size() + kGrowthOfASlotBytes), kGrowthOfASlotBytes);
-  arena_.owe_to_rolls(sign * static_cast<int64_t>(bytes));
+  const size_t for_a_label = state.has_label() ? 0 : kMaxOwnershipBytes;
+  arena_.owe_to_rolls(sign * static_cast<int64_t>(std::max(bytes, for_a_label)));
 }
 
 bool Store::put(HoldingKey key, const wire::RecordHeader& header, const Bytes& fragment,
@@ -218,7 +241,9 @@ bool Store::put_header(HoldingKey key, const wire::RecordHeader& header, Purpose
   *entry.mutable_header() = header;
   const auto place = add_entry(entry, purpose);
   if (!place) return false;
+  count_in_index(holding, -1);
   holding.records[id_of(header)] = {.header_entry = *place};
+  count_in_index(holding, 1);
   holding.record_bytes += place->size();
   return true;
 }
@@ -288,7 +313,9 @@ void Store::erase_record(HoldingKey key, RecordId id) {
   const auto found = records.find(id);
   if (found == records.end()) return;
   release_record(holding, found->second);
+  count_in_index(holding, -1);
   records.erase(found);
+  count_in_index(holding, 1);
 }
 
 void Store::erase_records(HoldingKey key, const std::set<RecordId>& ids) {
@@ -300,8 +327,10 @@ void Store::erase_records(HoldingKey key, const std::set<RecordId>& ids) {
       release_record(holding, found->second);
   }
   const auto is_released = [](const auto& entry) { return entry.second.header_entry.empty(); };
+  count_in_index(holding, -1);
   records.erase(std::remove_if(records.lower_bound(*ids.begin()), records.end(), is_released),
                 records.end());
+  count_in_index(holding, 1);
 }
 
 bool Store::set_anchor(const wire::CatalogAnchor& anchor) {
@@ -311,8 +340,15 @@ bool Store::set_anchor(const wire::CatalogAnchor& anchor) {
   return replace_entry(std::move(entry), anchor_entry_, anchor_version_, Purpose::kVote);
 }
 
-wire::MemoryUse Store::memory_use() const {
+void Store::count_in_index(const Holding& holding, int sign) {
   constexpr size_t kTreeNodesOfAHoldingBytes = 176;
+  const size_t bytes = kTreeNodesOfAHoldingBytes + sizeof holding + holding.state.stored_bytes() +
+                       holding.records.capacity() * sizeof *holding.records.begin();
+  holdings_index_bytes_ += sign * static_cast<int64_t>(bytes);
+  header_count_ += sign * std::ssize(holding.records);
+}
+
+wire::MemoryUse Store::memory_use() const {
   wire::MemoryUse use;
   use.set_capacity_bytes(arena_.capacity_bytes());
   use.set_free_bytes(free_bytes());
@@ -320,13 +356,8 @@ wire::MemoryUse Store::memory_use() const {
   use.set_header_bytes(arena_.entry_bytes());
   use.set_fragments(fragment_count_);
   use.set_holdings(holdings_.size());
-  size_t index_bytes = arena_.index_bytes();
-  for (const auto& [key, holding] : holdings_) {
-    use.set_headers(use.headers() + holding.records.size());
-    index_bytes += kTreeNodesOfAHoldingBytes + sizeof holding + holding.state.stored_bytes() +
-                   holding.records.capacity() * sizeof *holding.records.begin();
-  }
-  use.set_index_bytes(index_bytes);
+  use.set_headers(header_count_);
+  use.set_index_bytes(arena_.index_bytes() + holdings_index_bytes_);
   return use;
 }
 

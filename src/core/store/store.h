@@ -59,7 +59,11 @@ class Store final : public Storage {
   [[nodiscard]] bool adopt(HoldingKey key, const wire::StoredHolding& state) override;
 
   void erase(HoldingKey key) override;
-  [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote) override;
+  [[nodiscard]] bool set_vote(HoldingKey key, const wire::Vote& vote) override {
+    return set_vote_with_room(key, vote, 0);
+  }
+  [[nodiscard]] bool set_vote_with_room(HoldingKey key, const wire::Vote& vote,
+                                        size_t label_bytes) override;
   void set_stamp(HoldingKey key, uint64_t stamp) override { holdings_.at(key).stamp = stamp; }
 
   Bytes receive_buffer(size_t size, Purpose purpose) override;
@@ -100,6 +104,8 @@ class Store final : public Storage {
   void begin_generation(HoldingKey key, Holding& holding);
   // Adds the slot that will follow this one to what the arena owes, or takes it away.
   void count_successor(const Holding& holding, int sign);
+  // Likewise for the sums that `memory_use` reports. They enclose each change of a holding's size.
+  void count_in_index(const Holding& holding, int sign);
   void note_damage(Holding& holding);
   // Writes the next version of an entry, then removes the one at `place`.
   bool replace_entry(wire::StoredEntry entry, Place& place, uint64_t& version, Purpose purpose);
@@ -124,6 +130,8 @@ class Store final : public Storage {
   std::set<std::string> damaged_;
   uint64_t generations_ = 0;
   uint64_t fragment_count_ = 0;
+  int64_t header_count_ = 0;
+  int64_t holdings_index_bytes_ = 0;
   wire::CatalogAnchor anchor_;
   Place anchor_entry_;
   uint64_t anchor_version_ = 0;

@@ -86,8 +86,10 @@ void Convoy::depart() {
   }
   wire::Get& get = *request.mutable_get();
   get.mutable_slot()->set_extent(raw(route_.extent));
+  if (route_.pass) *get.mutable_slot()->mutable_pass() = *route_.pass;
   get.mutable_slot()->set_slot(route_.first_slot);
   get.set_ballot(raw(route_.ballot));
+  get.set_relayed(route_.is_relayed);
   get.set_verify(first.mismatches_ > 0);
   sources_.emplace(flow_.peers(), *route_.sources, route_.likely,
                    has_company() ? nullptr : first.plan_.lacking, std::move(request),
@@ -121,7 +123,11 @@ SlotMask Convoy::usable_slots(Time now) {
 Row& Convoy::add_row() {
   while (!seats_[next_seat_].gather) ++next_seat_;
   const size_t first = next_seat_;
-  const size_t wanted_bytes = next_offset_ > 0 ? 0 : flow_.window().next_piece_bytes(left_bytes_);
+  const bool is_uncut = route_.stream && flow_.open_for_all_of(route_.stream->bytes);
+  const auto piece_bytes = [&](size_t left) {
+    return is_uncut ? left : flow_.window().next_piece_bytes(left);
+  };
+  const size_t wanted_bytes = next_offset_ > 0 ? 0 : piece_bytes(left_bytes_);
   size_t end = first;
   size_t bytes = 0;
   while (end < seats_.size() && seats_[end].gather &&
@@ -146,7 +152,7 @@ Row& Convoy::add_row() {
   const bool is_whole =
       seat.gather->mismatches_ > 0 ||
       (is_background(route_.priority) && seat.fragment_bytes <= kLargestSmallFragmentBytes);
-  bytes = is_whole ? left : flow_.window().next_piece_bytes(left);
+  bytes = is_whole ? left : piece_bytes(left);
   left_bytes_ -= bytes;
   const size_t offset = std::exchange(next_offset_, bytes < left ? next_offset_ + bytes : 0);
   if (bytes == left) ++next_seat_;
@@ -192,20 +198,25 @@ bool Convoy::ask_for_piece(Row& row, SlotMask usable, Time now) {
 }
 
 // Among equals the lowest slot wins, so a healthy block is read without decoding. But the many
-// readers of one session would then all wait for the same k holders.
+// readers of one session would then all wait for the same k holders. And on a long path each
+// connection's slow start is the limit, so a stream uses them all.
 Holder* Convoy::best_holder(Row& row, SlotMask covered, Time now) {
   Holder* best = nullptr;
   std::tuple<PeerHealth, bool, Flow::Pace, uint64_t> best_rank;
   const SlotMask suspects = first_member().suspects_;
   const bool shuffles = route_.shuffle != 0 && flow_.do_pieces_wait();
+  const auto tie_break = [&](const Holder& holder) -> uint64_t {
+    if (shuffles) return mix(route_.shuffle, holder.slot);
+    if (!flow_.window().is_on_a_long_path()) return 0;
+    return holder.peer->owed_answers() + (std::cmp_less(holder.slot, k_) ? 0 : 1);
+  };
   for (Holder& holder : sources_->holders()) {
     if (covered[holder.slot] || !Sources::is_usable(holder, now)) continue;
     if (std::ranges::count(row.pieces(), &holder, &Piece::holder) > 0) continue;
     if (holder.slot == route_.own_slot) return &holder;
     const Flow::Pace pace = flow_.pace_of(*holder.peer);
     if (pace == Flow::Pace::kLate) continue;
-    const std::tuple rank(holder.peer->health(now), suspects[holder.slot], pace,
-                          shuffles ? mix(route_.shuffle, holder.slot) : 0);
+    const std::tuple rank(holder.peer->health(now), suspects[holder.slot], pace, tie_break(holder));
     if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(&holder, rank);
   }
   return best;

@@ -40,6 +40,8 @@ struct GatherRoute {
   std::optional<int> own_slot;
   // If not zero, this picks among equal holders while pieces wait. Otherwise the lowest slots win.
   uint64_t shuffle = 0;
+  std::shared_ptr<const wire::Pass> pass;  // Of an inherited extent.
+  bool is_relayed = false;                 // The sources are relays, and the slots are lanes.
 };
 
 struct GatheredBlock {
@@ -63,7 +65,8 @@ struct GatherPlan {
   // Optional. It takes the place in the queue that it would have had if it had come then.
   std::optional<Time> waiting_since;
   bool has_failed_its_checksum = false;  // In a run, so the holders check their fragments at once.
-  Forming<Convoy>* forming = nullptr;    // Not for a run. Without this, it travels alone.
+  bool shuns_relays = false;
+  Forming<Convoy>* forming = nullptr;  // Not for a run. Without this, it travels alone.
   // Optional. Runs once if holders are lacking for more than a moment, which may mean that the list
   // of them is out of date. It runs again and again while they deny the token, or are only awaited.
   // It must not destroy any gather.
@@ -83,6 +86,7 @@ class Gather final : public Fetch {
   ~Gather() override { leave(); }
 
   void hurry() override;
+  bool is_queued() const;  // No holder has been asked yet.
 
  private:
   friend class Convoy;

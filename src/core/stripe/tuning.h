@@ -14,7 +14,7 @@ inline constexpr Duration kRetryHolderAfter = 100ms;
 inline constexpr Duration kRecheckDenialAfter = 1s;
 
 // Smaller fragments share messages. That copies them once more in the node, which up to this size
-// costs less than a message of their own (journal/batches.md).
+// costs less than a message of their own (journal/decisions/flow/batches.md).
 inline constexpr size_t kLargestSmallFragmentBytes = 64 * kKiB;
 // About what a record's header and its reply add to a batch, so that tiny ones fill a window too.
 inline constexpr size_t kBatchedPutBytes = 64;
@@ -34,5 +34,16 @@ inline constexpr int kMaxMismatches = 4;
 // A small block is then read from random slots, up to so often in all. One guess in three avoids a
 // wrong fragment of a critical block, and one in 55 avoids three.
 inline constexpr int kMaxGuessesAtWrongFragments = 500;
+
+// A reader uses relays for this long after a holder has named them, or they have last delivered.
+inline constexpr Duration kRelaysHoldFor = 5s;
+inline constexpr Duration kAskOwnHostAgainAfter = 50ms;
+inline constexpr Duration kWatchRelaysEvery = 20ms;
+inline constexpr Duration kSkipRelayAfter = 50ms;  // Of silence.
+inline constexpr size_t kRelayedRunBytes = 8 * kMiB;
+inline constexpr int kRelayAttempts = 2;
+// If they take longer, the reader asks only holders for a while.
+inline constexpr Duration kRelaysLoadWithin = 5s;
+inline constexpr Duration kDoWithoutRelaysFor = 30s;
 
 }  // namespace shardkeep

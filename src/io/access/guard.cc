@@ -2,9 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "core/paxos/mark.h"
+#include "io/access/passes.h"
+#include "io/access/reach.h"
 #include "io/access/rules.h"
 #include "io/access/vouchers.h"
 #include "wire/extent.h"
+#include "wire/relay.h"
 #include "wire/reply.h"
 
 namespace shardkeep {
@@ -12,6 +16,13 @@ namespace {
 
 using wire::Reply;
 using wire::Request;
+
+constexpr const char* kExpired =
+    "the token has expired: get a new one (`shardkeep token`), and call `set_token` or connect "
+    "again";
+constexpr const char* kNotSigned =
+    "the token is not signed by a present key of this cluster: get a new one (`shardkeep token`), "
+    "and call `set_token` or connect again";
 
 bool has_expired(const Claims& claims) {
   return claims.expiry_unix_s != 0 && claims.expiry_unix_s <= static_cast<uint64_t>(time(nullptr));
@@ -25,7 +36,8 @@ Responder telling_credentials(uint64_t keys, bool is_trusted, Responder respond)
     if (reply.has_safety()) {
       reply.mutable_safety()->set_unix_s(time(nullptr));
       reply.mutable_safety()->set_token_keys(keys);
-      if (!is_trusted) reply.mutable_safety()->add_nodes_with_bad_certificates();
+      if (!is_trusted)
+        reply.mutable_safety()->add_objections()->set_kind(wire::Objection::BAD_CERTIFICATE);
     }
     respond(reply, std::move(payload));
   };
@@ -44,6 +56,15 @@ Responder with_own_contacts(const FindAddress& find_address, Responder respond) 
       contact.set_node(slot.holder().node());
       contact.set_address(find_address(NodeId{contact.node()}));
     }
+    respond(reply, std::move(payload));
+  };
+}
+
+Responder with_passes(const TokenKeys& keys, Responder respond) {
+  return [&keys, respond = std::move(respond)](const Reply& bare, Bytes payload) {
+    if (bare.view().ancestors().empty()) return respond(bare, std::move(payload));
+    Reply reply = bare;
+    add_passes(keys, *reply.mutable_view());
     respond(reply, std::move(payload));
   };
 }
@@ -111,6 +132,19 @@ class Guard::GuardedService final : public ConnectionService {
       if (request.has_slot_limit()) return place(request, std::move(respond));
       return guard_.node_.handle(request, std::move(payload), std::move(respond));
     }
+    if (is_for_a_relay(request)) return guard_.node_.handle(request, {}, std::move(respond));
+    if (requirement_of(request).listed)
+      return reach_.list(guard_.node_, request, std::move(respond));
+    if (request.has_create() || request.lookup().with_ancestors())
+      respond = with_passes(guard_.keys_, std::move(respond));
+    if (needs_its_pass(request))
+      return read(request.has_list() ? within_its_pass(request) : request, std::move(respond));
+    if (claims_->is_read_only) return read(request, std::move(respond));
+    if (request.has_take_snapshot()) {
+      const wire::SlotLimit limit = guard_.quotas_.slot_limit(*claims_, /*for_a_roll=*/true);
+      if (!guard_.quotas_.has_room_in_etcd(limit))
+        return refuse(at_quota(guard_.quotas_.why_no_room_in_etcd(limit)), respond);
+    }
     if (request.has_prepare()) return prepare(request, std::move(respond));
     if (request.has_create()) return create(request, std::move(respond));
     if (request.has_release() && has_quota()) return release(request, std::move(respond));
@@ -125,8 +159,17 @@ class Guard::GuardedService final : public ConnectionService {
   }
 
  private:
+  // A later Hello renews the token. If it is refused, a token that was good stays in force.
   Reply greet(const wire::Hello& hello) {
-    if (std::exchange(greeted_, true)) return reply_of(Reply::INVALID, "say hello once");
+    if (tenant_) {
+      guard_.refresh_keys();
+      const std::optional<Claims> claims = guard_.keys_.verify(hello.token());
+      next_token_ = claims ? "" : hello.token();
+      if (!claims || has_expired(*claims))
+        return reply_of(Reply::DENIED, claims ? kExpired : kNotSigned);
+      if (claims->tenant != *tenant_)
+        return reply_of(Reply::DENIED, "that is another tenant's token");
+    }
     token_ = hello.token();
     keys_version_ = 0;
     if (role() == Role::kTenant) {
@@ -134,7 +177,8 @@ class Guard::GuardedService final : public ConnectionService {
       seen.set_quota_bytes(claims_->quota_bytes);
       seen.set_quota_seen_unix_ms(guard_.runtime_.clock.wall_time() / 1ms);
     }
-    return reply_of(is_anonymous() ? Reply::DENIED : Reply::OK);
+    if (is_anonymous()) return reply_of(Reply::DENIED, why_not(Role::kAnonymous, Role::kTenant));
+    return reply_of(Reply::OK);
   }
 
   // A signature is checked once for each version of the keys, and the expiry every time.
@@ -142,8 +186,11 @@ class Guard::GuardedService final : public ConnectionService {
     if (is_node_()) return Role::kNode;
     guard_.refresh_keys();
     if (std::exchange(keys_version_, guard_.keys_version_) != guard_.keys_version_) {
+      if (const auto next = guard_.keys_.verify(next_token_); next && next->tenant == tenant_)
+        token_ = std::exchange(next_token_, "");
       claims_ = guard_.keys_.verify(token_);
-      prefix_ = claims_ ? claims_->prefix() : "";
+      reach_ = claims_ ? Reach(*claims_) : Reach();
+      if (claims_) tenant_ = claims_->tenant;
     }
     if (!claims_ || has_expired(*claims_)) return Role::kAnonymous;
     return claims_->tenant.empty() ? Role::kAdministrator : Role::kTenant;
@@ -165,16 +212,19 @@ class Guard::GuardedService final : public ConnectionService {
     const Requirement requirement = requirement_of(request);
     const Role role = this->role();
     if (role < requirement.role) return reply_of(Reply::DENIED, why_not(role, requirement.role));
+    if (role == Role::kTenant && claims_->is_read_only && !only_reads(request))
+      return reply_of(Reply::DENIED, "the token is read-only");
     if (is_for_an_untaken_slot(request)) {
       const std::string& session = absent_slot_of(request)->session();
-      if (role != Role::kTenant || session.empty() || session.starts_with(prefix_))
-        return std::nullopt;
+      if (role != Role::kTenant || session.empty() || reach_.has(session)) return std::nullopt;
     }
     if (requirement.slot != nullptr && !requirement.slot->session().empty()) {
       const std::string* session = session_of(*requirement.slot);
       if (!session || *session != requirement.slot->session()) return reply_of(Reply::NO_SLOT);
     }
     if (role != Role::kTenant) return std::nullopt;
+    if (is_for_a_relay(request) && !heir_in(guard_.keys_, request))
+      return reply_of(Reply::DENIED, "a relay needs a pass for those records");
     if ((request.has_put() || request.has_batch() || request.has_prepare()) && has_quota() &&
         !guard_.quotas_.knows_shares()) {
       return reply_of(Reply::UNAVAILABLE, "this node is still learning the member list");
@@ -186,8 +236,27 @@ class Guard::GuardedService final : public ConnectionService {
       // hold.
       if (session == nullptr) return reply_of(Reply::NO_SLOT);
     }
-    if (session == nullptr || session->starts_with(prefix_)) return std::nullopt;
-    return reply_of(Reply::DENIED, "that is not this tenant's");
+    const std::string* named = session ? session : requirement.listed;
+    if (named && !named->starts_with(claims_->prefix()))
+      return reply_of(Reply::DENIED, "that is not this tenant's");
+    if (session == nullptr || reaches(*session, request)) return std::nullopt;
+    return reply_of(Reply::DENIED, "the name starts with none of the token's prefixes");
+  }
+
+  // A fork needs its parent's name too, and an inherited block only the fork's.
+  bool reaches(const std::string& session, const Request& request) const {
+    const auto is_within_reach = [this](const wire::Base& base) {
+      return reach_.has(base.session());
+    };
+    if (reach_.has(session))
+      return std::ranges::all_of(request.create().manifest().bases(), is_within_reach);
+    const std::string* heir = heir_in(guard_.keys_, request);
+    return heir && reach_.has(*heir);
+  }
+
+  bool needs_its_pass(const Request& request) const {
+    const wire::SlotRef& slot = slot_with_pass(request);
+    return slot.has_pass() && !reach_.has(*session_of(slot));
   }
 
   // The node takes it only if etcd has it in the session that the request names, and serves nothing
@@ -206,9 +275,27 @@ class Guard::GuardedService final : public ConnectionService {
     if (needed == Role::kNode) return "only a node may ask that";
     if (role != Role::kAnonymous) return "that takes an administrator's token";
     if (token_.empty()) return "this cluster needs a token: set SHARDKEEP_TOKEN";
-    if (claims_) return "the token has expired: connect again with a new one (`shardkeep token`)";
-    return "the token is not signed by a present key of this cluster: connect again with a new one "
-           "(`shardkeep token`)";
+    return claims_ ? kExpired : kNotSigned;
+  }
+
+  // Two requests of a reader leave a trace in the slot, by which a false one could stop the owner.
+  void read(const Request& request, Responder respond) {
+    if (request.get().for_verdict() && !is_past(request.get())) {
+      return respond(reply_of(Reply::UNAVAILABLE, "this slot has no mark with that record"), {});
+    }
+    if (request.list().recoveries() == 0)
+      return guard_.node_.handle(request, {}, std::move(respond));
+    Request listing = request;
+    listing.mutable_list()->clear_recoveries();
+    guard_.node_.handle(listing, {}, std::move(respond));
+  }
+
+  // Whether no writer can still need the slot to take that record, or one before it (R11).
+  bool is_past(const wire::Get& get) const {
+    const auto* holding = guard_.store_.find({ExtentId{get.slot().extent()}, get.slot().slot()});
+    const wire::Mark mark = holding->state.parse_vote().mark();
+    return holding->state.incarnation() == 0 || mark.closed() ||
+           (get.number() < length_of(mark) && get.ballot() <= mark.ballot());
   }
 
   void refuse(const Reply& reply, const Responder& respond) {
@@ -266,11 +353,12 @@ class Guard::GuardedService final : public ConnectionService {
 
   Guard& guard_;
   std::function<bool()> is_node_;
-  bool greeted_ = false;
+  std::optional<std::string> tenant_;  // Of its first signed token. It never changes.
   std::string token_;
+  std::string next_token_;  // A renewal whose key may be about to reach this node.
   uint64_t keys_version_ = 0;
   std::optional<Claims> claims_;
-  std::string prefix_;
+  Reach reach_;
   Pending reservation_;      // For the fragment that is arriving.
   bool over_quota_ = false;  // The reservation failed.
 };

@@ -122,7 +122,6 @@ bool Quotas::has_slot_left(const wire::SlotLimit& limit) {
 }
 
 bool Quotas::has_room_in_etcd(const wire::SlotLimit& limit) {
-  if (limit.etcd_bytes() == 0) return true;  // The gateway is of an older version.
   const Account& account = accounts_[limit.tenant()];
   recount_if_due(limit.tenant(), account.etcd_bytes >= limit.etcd_bytes());
   return account.etcd_bytes < limit.etcd_bytes();

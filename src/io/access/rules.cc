@@ -1,10 +1,15 @@
 #include "io/access/rules.h"
 
+#include "wire/relay.h"
+
 namespace shardkeep {
 namespace {
 
 Requirement owner_of(const std::string& session) { return {Role::kTenant, &session}; }
 Requirement owner_of(const wire::SlotRef& slot) { return {Role::kTenant, nullptr, &slot}; }
+Requirement lister_of(const std::string& prefix) {
+  return {.role = Role::kTenant, .listed = &prefix};
+}
 
 }  // namespace
 
@@ -26,12 +31,18 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kPeek:
       return request.peek().has_notice() ? Requirement{Role::kNode}
                                          : owner_of(request.peek().slot());
+    case Request::kWait:
+      return owner_of(request.wait().slot());
     case Request::kEnd:
       return owner_of(request.end().slot());
     case Request::kPut:
       return owner_of(request.put().slot());
     case Request::kGet:
-      return owner_of(request.get().slot());
+      if (!request.get().relayed()) return owner_of(request.get().slot());
+      [[fallthrough]];
+    // A relay does not know whose the extent is, so the guard also checks the pass.
+    case Request::kLoad:
+      return owner_of(slot_with_pass(request).pass().session());
     case Request::kBatch:
       return owner_of(request.batch().slot());
     case Request::kHold:
@@ -47,6 +58,8 @@ Requirement requirement_of(const wire::Request& request) {
       return owner_of(request.protect().session());
     case Request::kLookup:
       return owner_of(request.lookup().session());
+    case Request::kObserve:
+      return owner_of(request.observe().session());
     case Request::kPrepare:
       return owner_of(request.prepare().session());
     case Request::kCreate:
@@ -57,14 +70,20 @@ Requirement requirement_of(const wire::Request& request) {
       return owner_of(request.copy_ttl().session());
     case Request::kDrop:
       return owner_of(request.drop().session());
+    case Request::kTakeSnapshot:
+      return owner_of(request.take_snapshot().session());
+    case Request::kDropSnapshot:
+      return owner_of(request.drop_snapshot().session());
     case Request::kRemove:
       return owner_of(request.remove().session());
     case Request::kPublish:
       return owner_of(request.publish().session());
     case Request::kSumUsage:
-      return owner_of(request.sum_usage().prefix());
+      return lister_of(request.sum_usage().prefix());
+    case Request::kFindOwned:
+      return lister_of(request.find_owned().prefix());
     case Request::kListSessions:
-      return owner_of(request.list_sessions().prefix());
+      return lister_of(request.list_sessions().prefix());
 
     case Request::kNodeStatus:
     case Request::kListMembers:
@@ -91,12 +110,22 @@ Requirement requirement_of(const wire::Request& request) {
     case Request::kEcho:
     case Request::kFindSlots:
     case Request::kCountUsage:
+    case Request::kSearchOwned:
     case Request::kHail:
     case Request::kAdmit:
     case Request::kPenalty:
       break;
   }
   return {Role::kNode};
+}
+
+bool only_reads(const wire::Request& request) {
+  if (request.has_peek()) return !request.peek().touch();
+  if (request.has_lookup()) return !request.lookup().writable();
+  return request.has_ping() || request.has_get() || request.has_list() || request.has_wait() ||
+         request.has_hold() || request.has_load() || request.has_observe() ||
+         requirement_of(request).listed != nullptr ||
+         request.body_case() == wire::Request::BODY_NOT_SET;
 }
 
 }  // namespace shardkeep

@@ -9,7 +9,7 @@
 #include <cstring>
 
 #include "base/check.h"
-#include "io/crypto/openssl.h"
+#include "io/crypto/primitives.h"
 
 namespace shardkeep {
 namespace {
@@ -113,7 +113,8 @@ class VaesGcm128 final : public Aead {
   }
 
   // Plaintext is seldom in a cache, and the cipher's loop is too long for the processor to load
-  // ahead of it. The hints run past the end, where the next record usually continues.
+  // ahead of it. The hints run past the end, where the next record usually continues. They load
+  // only the second-level cache, since a Xeon's first has too few buffers for so many misses.
   void update(ByteView from, std::byte* to) override {
     constexpr size_t kStepBytes = 3 * kKiB;  // Four rounds of the library's widest loop.
     constexpr size_t kAheadBytes = 8 * kKiB;
@@ -124,7 +125,7 @@ class VaesGcm128 final : public Aead {
       const size_t bytes = from.size() < 2 * kStepBytes ? from.size() : kStepBytes;
       const std::byte* plain = seals_ ? from.data() : to;
       for (size_t at = 0; is_long && at < bytes; at += kCacheLineBytes) {
-        __builtin_prefetch(plain + kAheadBytes + at);
+        __builtin_prefetch(plain + kAheadBytes + at, /*rw=*/0, /*locality=*/2);
       }
       cipher(&key_, &state_, raw(to), raw(from.data()), bytes);
       from = from.subspan(bytes);
@@ -166,8 +167,7 @@ std::unique_ptr<Aead> make_vaes_gcm_128([[maybe_unused]] int vector_bits,
 // OpenSSL 3.0 does not use VAES, and later releases only with AVX-512. A host in FIPS mode allows
 // no other library.
 std::unique_ptr<Aead> make_aead(const EVP_CIPHER* cipher, ByteView key, Aead::Direction direction) {
-  if (EVP_CIPHER_get_nid(cipher) == NID_aes_128_gcm &&
-      EVP_default_properties_is_fips_enabled(nullptr) == 0) {
+  if (EVP_CIPHER_get_nid(cipher) == NID_aes_128_gcm && !is_in_fips_mode()) {
     for (const int vector_bits : {512, 256}) {
       if (auto fast = make_vaes_gcm_128(vector_bits, key, direction)) return fast;
     }

@@ -130,6 +130,7 @@ bool is_numeric(const std::string& host) {
          inet_pton(AF_INET6, host.c_str(), &number) == 1;
 }
 
+// own_certificates.cc has these extensions and the authority's, byte for byte.
 Extensions leaf_for(const std::vector<std::string>& hosts) {
   std::vector<std::string> names;
   for (const std::string& host : hosts) {

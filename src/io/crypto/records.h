@@ -1,7 +1,7 @@
 // Protects the records of a TLS 1.3 connection after its handshake (RFC 8446, section 5.2).
 //
-// OpenSSL makes the handshake and hands over the traffic secrets, as it would to the kernel's TLS.
-// Its own records would cost three more copies of every byte, and a slower cipher.
+// The handshake hands over the traffic secrets, as it would to the kernel's TLS. OpenSSL's own
+// records would cost three more copies of every byte, and a slower cipher.
 #pragma once
 
 #include <openssl/ssl.h>
@@ -22,7 +22,9 @@ inline constexpr size_t kMaxRecordBytes = kMaxRecordContentBytes + kRecordOverhe
 
 // A traffic secret, which is wiped when it is destroyed.
 struct TrafficSecret {
+  static TrafficSecret of(ByteView bytes);
   ~TrafficSecret();
+  ByteView view() const { return {bytes.data(), size}; }
 
   std::array<std::byte, EVP_MAX_MD_SIZE> bytes{};
   size_t size = 0;
@@ -39,6 +41,9 @@ void take_secrets(SSL* session, TrafficSecrets& into);
 
 // The size of the record that begins with this header, or nothing if no protected record does.
 std::optional<size_t> record_size(std::span<const std::byte, kRecordHeaderBytes> header);
+
+// Stands for TLS_AES_128_GCM_SHA256 where OpenSSL has made no session to name it.
+inline constexpr const SSL_CIPHER* kLeanSuite = nullptr;
 
 // One direction of a connection. Use it under an OpenSslUse.
 class RecordCipher {

@@ -1,6 +1,5 @@
 #include "io/crypto/shared_key.h"
 
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
@@ -9,6 +8,8 @@
 #include <string_view>
 
 #include "base/check.h"
+#include "io/crypto/layout.h"
+#include "io/crypto/primitives.h"
 
 namespace shardkeep {
 namespace {
@@ -19,15 +20,12 @@ constexpr std::string_view kNodeMark = "node";  // Of a session that is made of 
 constexpr std::array<unsigned char, 2> kAes128GcmSha256{0x13, 0x01};
 constexpr size_t kSecretBytes = SHA256_DIGEST_LENGTH;
 constexpr time_t kTicketLifeSeconds = 7200;
-// A ticket travels among the server's encrypted extensions, which its signature covers. So a client
-// has it a round trip sooner than a NewSessionTicket. The number is one of those for private use.
-constexpr unsigned kTicketExtension = 0xff53;
 constexpr size_t kTicketBytes = sizeof(SharedKey::Identity) + kSecretBytes;
 
 int index_in_context() {
   static const int index = SSL_CTX_get_ex_new_index(
       0, nullptr, nullptr, nullptr, [](void*, void* kept, CRYPTO_EX_DATA*, int, long, void*) {
-        delete static_cast<Keyring*>(kept);
+        delete static_cast<std::shared_ptr<Keyring>*>(kept);
       });
   return index;
 }
@@ -77,20 +75,12 @@ time_t trusted_until(SSL_CTX* context, const char* name) {
   return first;
 }
 
-TrafficSecret hmac(ByteView key, ByteView text) {
-  TrafficSecret signature{.size = kSecretBytes};
-  check(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()), octets_of(text), text.size(),
-             octets_of(signature.bytes), nullptr) != nullptr,
-        "OpenSSL can sign");
-  return signature;
-}
-
-TrafficSecret derive(const TrafficSecret& secret, ByteView purpose) {
-  return hmac({secret.bytes.data(), secret.size}, purpose);
+TrafficSecret derive(ByteView key, ByteView text) {
+  return TrafficSecret::of(hmac_as_the_host_allows(key, text));
 }
 
 SharedKey key_of(const SharedKey::Identity& identity, const TrafficSecret& nodes_secret) {
-  return {identity, derive(nodes_secret, std::as_bytes(std::span(&identity, 1)))};
+  return {identity, derive(nodes_secret.view(), std::as_bytes(std::span(&identity, 1)))};
 }
 
 // Gives nothing if the key cannot be exported.
@@ -99,7 +89,7 @@ std::optional<TrafficSecret> secret_of(const EVP_PKEY* private_key) {
   const int size = i2d_PrivateKey(private_key, &encoded);
   if (size <= 0) return std::nullopt;
   const TrafficSecret secret =
-      hmac(std::as_bytes(std::span(kSecretLabel)), std::as_bytes(std::span(encoded, size)));
+      derive(bytes_of(kSecretLabel), std::as_bytes(std::span(encoded, size)));
   OPENSSL_clear_free(encoded, size);
   return secret;
 }
@@ -108,7 +98,6 @@ std::optional<TrafficSecret> secret_of(const EVP_PKEY* private_key) {
 SSL_SESSION* as_session(const SharedKey& key, SSL* session) {
   const SSL_CIPHER* suite = SSL_CIPHER_find(session, kAes128GcmSha256.data());
   const ByteView issuer = key.identity.issuer;
-  const bool is_of_a_node = key.identity.holder == SharedKey::Identity{}.holder;
   Owned<SSL_SESSION, SSL_SESSION_free> made(SSL_SESSION_new());
   const bool is_made =
       made && suite != nullptr && SSL_SESSION_set_cipher(made.get(), suite) == 1 &&
@@ -117,7 +106,7 @@ SSL_SESSION* as_session(const SharedKey& key, SSL* session) {
                                   key.secret.size) == 1 &&
       SSL_SESSION_set1_id_context(made.get(), octets_of(issuer), issuer.size()) == 1 &&
       SSL_set_session_id_context(session, octets_of(issuer), issuer.size()) == 1 &&
-      (!is_of_a_node ||
+      (!key.is_of_a_node() ||
        SSL_SESSION_set1_ticket_appdata(made.get(), kNodeMark.data(), kNodeMark.size()) == 1);
   return is_made ? made.release() : nullptr;
 }
@@ -137,9 +126,19 @@ int offer_key(SSL* session, const EVP_MD* digest, const unsigned char** name, si
 
 }  // namespace
 
-void Keyring::add_to(SSL_CTX* context, const char* name) {
-  check(SSL_CTX_set_ex_data(context, index_in_context(), new Keyring) == 1,
-        "OpenSSL has memory for a context");
+std::optional<SharedKey> SharedKey::from_ticket(ByteView content) {
+  Fields fields(content);
+  SharedKey ticket;
+  ticket.identity.issuer = fields.take<decltype(Identity::issuer)>();
+  ticket.identity.holder = fields.take<decltype(Identity::holder)>();
+  ticket.secret = TrafficSecret::of(fields.take(kSecretBytes));
+  return fields.has_ended_well() ? std::optional(ticket) : std::nullopt;
+}
+
+void Keyring::add_to(SSL_CTX* context, const char* name, std::shared_ptr<Keyring> given) {
+  check(
+      SSL_CTX_set_ex_data(context, index_in_context(), new std::shared_ptr(std::move(given))) == 1,
+      "OpenSSL has memory for a context");
   add_the_ticket_extension(context);
   if (SSL_CTX_get0_certificate(context) == nullptr) return;
   Keyring& keys = of(context);
@@ -148,14 +147,14 @@ void Keyring::add_to(SSL_CTX* context, const char* name) {
   ERR_clear_error();
   if (!keys.nodes_secret_) return;
   SharedKey::Identity identity;
-  const TrafficSecret issuer = derive(*keys.nodes_secret_, std::as_bytes(std::span(kIssuerLabel)));
+  const TrafficSecret issuer = derive(keys.nodes_secret_->view(), bytes_of(kIssuerLabel));
   std::copy_n(issuer.bytes.begin(), identity.issuer.size(), identity.issuer.begin());
   keys.own_ = key_of(identity, *keys.nodes_secret_);
   SSL_CTX_set_psk_find_session_callback(context, find_key);
 }
 
 Keyring& Keyring::of(const SSL_CTX* context) {
-  return *static_cast<Keyring*>(SSL_CTX_get_ex_data(context, index_in_context()));
+  return **static_cast<std::shared_ptr<Keyring>*>(SSL_CTX_get_ex_data(context, index_in_context()));
 }
 
 std::optional<SharedKey> Keyring::key_to_offer() {
@@ -205,11 +204,14 @@ void Keyring::offer_a_key(SSL* session, std::optional<SharedKey>& ticket) {
 void Keyring::keep_the_ticket(SSL* session, const SharedKey& ticket) {
   check(SSL_is_init_finished(session) == 1 && SSL_session_reused(session) == 0,
         "a ticket is kept only from a verified node");
-  Keyring& keys = of(SSL_get_SSL_CTX(session));
-  const std::lock_guard lock(keys.mutex_);
-  keys.own_ = ticket;
-  keys.expires_ =
-      std::min(first_expiry(SSL_get0_verified_chain(session)), time(nullptr) + kTicketLifeSeconds);
+  of(SSL_get_SSL_CTX(session)).keep(ticket, first_expiry(SSL_get0_verified_chain(session)));
+}
+
+void Keyring::keep(const SharedKey& ticket, time_t trusted_until) {
+  check(!nodes_secret_, "only a client keeps a ticket");
+  const std::lock_guard lock(mutex_);
+  own_ = ticket;
+  expires_ = std::min(trusted_until, time(nullptr) + kTicketLifeSeconds);
 }
 
 // It looks at the session that was chosen. That a key was looked up proves nothing, because a
@@ -244,10 +246,8 @@ void Keyring::add_the_ticket_extension(SSL_CTX* context) {
   const auto read = [](SSL* session, unsigned, unsigned, const unsigned char* content, size_t bytes,
                        X509*, size_t, int*, void*) {
     std::optional<SharedKey>* room = room_for_a_ticket(session);
-    if (room == nullptr || bytes != kTicketBytes || SSL_session_reused(session) == 1) return 1;
-    SharedKey& ticket = room->emplace(SharedKey{.secret = {.size = kSecretBytes}});
-    std::memcpy(&ticket.identity, content, sizeof ticket.identity);
-    std::memcpy(ticket.secret.bytes.data(), content + sizeof ticket.identity, kSecretBytes);
+    if (room != nullptr && SSL_session_reused(session) == 0)
+      *room = SharedKey::from_ticket(std::as_bytes(std::span(content, bytes)));
     return 1;
   };
   check(SSL_CTX_add_custom_ext(context, kTicketExtension,

@@ -4,6 +4,7 @@
 
 #include <openssl/ssl.h>
 
+#include <atomic>
 #include <mutex>
 
 #include "io/crypto/openssl.h"
@@ -25,13 +26,19 @@ using TlsSession = Owned<SSL, SSL_free>;
 
 enum class TlsSide : uint8_t { kCaller, kServer };
 
+class Trust;
+
 // Reloads the files when they change, so new connections use the current certificates. If the new
 // files do not load, the last good ones stay in use. This class is thread-safe.
 class Tls {
  public:
+  // Is told why files did not load again.
+  using Warn = void (*)(const std::string& text);
+
   // `authority` is a ca.pem, or its folder.
   static Result<std::shared_ptr<Tls>> for_client(const std::filesystem::path& authority);
-  static Result<std::shared_ptr<Tls>> for_node(const std::filesystem::path& folder);
+  static Result<std::shared_ptr<Tls>> for_node(const std::filesystem::path& folder,
+                                               Warn warn = warn_on_stderr);
 
   // The other end must have a certificate for `name`, which may be an IP address. Both give null
   // once the process is exiting.
@@ -44,19 +51,29 @@ class Tls {
   // Whether a node would now accept its own certificate from a peer.
   bool is_trusted();
 
+  // Use the next four under an OpenSslUse. The first is what the files say now.
+  std::shared_ptr<Trust> trust();
+  bool allows_lean_handshakes() const;
+  // For a while, since a lean call has failed.
+  void leave_calls_to_openssl();
+  bool leaves_calls_to_openssl() const;
+
  private:
   using Files = std::vector<std::filesystem::path>;  // The authority; a certificate; its key.
 
-  explicit Tls(Files files) : files_(std::move(files)), watch_(files_) {}
-  static Result<std::shared_ptr<Tls>> open(Files files);
-  Status load();
-  std::shared_ptr<SSL_CTX> current_context();
+  Tls(Files files, Warn warn, bool wants_lean)
+      : files_(std::move(files)), warn_(warn), wants_lean_(wants_lean), watch_(files_) {}
+  static void warn_on_stderr(const std::string& text);
+  static Result<std::shared_ptr<Tls>> open(Files files, Warn warn);
   TlsSession start(const std::string& peer_name);
 
   Files files_;
+  Warn warn_;
+  const bool wants_lean_;
+  std::atomic<Time> next_lean_call_ = Time::min();
   std::mutex mutex_;  // Guards the two members below.
   WatchedFiles watch_;
-  std::shared_ptr<SSL_CTX> context_;
+  std::shared_ptr<Trust> trust_;
 };
 
 }  // namespace shardkeep

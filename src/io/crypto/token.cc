@@ -2,38 +2,38 @@
 
 #include <fmt/format.h>
 #include <openssl/crypto.h>
-#include <openssl/hmac.h>
 #include <openssl/rand.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
+#include <boost/algorithm/hex.hpp>
 #include <charconv>
 #include <set>
 #include <sstream>
 
 #include "base/check.h"
 #include "base/hash.h"
+#include "io/crypto/layout.h"
+#include "io/crypto/primitives.h"
 #include "io/crypto/watched_files.h"
 #include "io/file/output_file.h"
+#include "shardkeep/types.h"
 
 namespace shardkeep {
 namespace {
 
 constexpr size_t kMaxKeys = 8;
-constexpr size_t kMaxTenantBytes = 63;  // `fits_session_name` makes room for it.
-constexpr size_t kHexDigits = 64;       // The length of a key, and of a signature.
+constexpr size_t kMaxTenantBytes = 63;   // `fits_session_name` makes room for it.
+constexpr size_t kMaxTokenBytes = 4096;  // A node takes little more from a stranger.
+constexpr size_t kHexDigits = 64;        // The length of a key, and of a signature.
 
 using Bits = std::array<unsigned char, kHexDigits / 2>;
 
 std::string hex(const Bits& bits) { return fmt::format("{:02x}", fmt::join(bits, "")); }
 
 std::string sign(const std::string& key, std::string_view text) {
-  Bits signature{};
-  check(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-             reinterpret_cast<const unsigned char*>(text.data()), text.size(), signature.data(),
-             nullptr) != nullptr,
-        "OpenSSL can sign");
-  return hex(signature);
+  return hex(std::bit_cast<Bits>(hmac_as_the_host_allows(bytes_of(key), bytes_of(text))));
 }
 
 bool is_signed(const std::vector<std::string>& keys, std::string_view text,
@@ -67,19 +67,43 @@ bool is_tenant(std::string_view name) {
          });
 }
 
+bool is_prefix(const std::string& prefix) {
+  return !prefix.empty() && prefix.size() <= kMaxNameBytes;
+}
+
+bool parse_limits(std::string_view access, std::string_view prefixes, Claims& claims) {
+  claims.is_read_only = access == "r";
+  for (const std::string_view digits : split(prefixes, '-')) {
+    if (prefixes.empty()) break;
+    if (digits.size() % 2 != 0 || digits.find_first_not_of("0123456789abcdef") != digits.npos)
+      return false;
+    boost::algorithm::unhex(digits, std::back_inserter(claims.prefixes.emplace_back()));
+  }
+  return !claims.tenant.empty() && (access == "r" || access == "w") &&
+         std::ranges::all_of(claims.prefixes, is_prefix);
+}
+
+std::string text_of_limits(const Claims& claims) {
+  std::vector<std::string> prefixes;
+  for (const std::string& prefix : claims.prefixes)
+    prefixes.push_back(boost::algorithm::hex_lower(prefix));
+  return fmt::format("{}.{}.", claims.is_read_only ? 'r' : 'w', fmt::join(prefixes, "-"));
+}
+
 }  // namespace
 
 std::optional<Claims> claims_in(std::string_view token) {
-  constexpr size_t kMaxTokenBytes = 256;
   if (token.size() > kMaxTokenBytes) return std::nullopt;
   const auto parts = split(token, '.');
-  if (parts.size() < 5 || parts.size() > 6 || parts[0] != "sk1" || !is_tenant(parts[1]))
-    return std::nullopt;
+  const bool is_plain = parts[0] == "sk1" && (parts.size() == 5 || parts.size() == 6);
+  const bool is_narrowed = parts[0] == "sk2" && parts.size() == 8;
+  if (!(is_plain || is_narrowed) || !is_tenant(parts[1])) return std::nullopt;
   Claims claims{.tenant = std::string(parts[1])};
-  const bool numbers = parse_number(parts[2], claims.quota_bytes) &&
-                       parse_number(parts[3], claims.expiry_unix_s) &&
-                       (parts.size() == 5 || parse_number(parts[4], claims.etcd_quota_bytes));
-  return numbers ? std::optional(claims) : std::nullopt;
+  const bool is_sound = parse_number(parts[2], claims.quota_bytes) &&
+                        parse_number(parts[3], claims.expiry_unix_s) &&
+                        (parts.size() == 5 || parse_number(parts[4], claims.etcd_quota_bytes)) &&
+                        (is_plain || parse_limits(parts[5], parts[6], claims));
+  return is_sound ? std::optional(claims) : std::nullopt;
 }
 
 Result<TokenKeys> TokenKeys::parse(std::string_view text) {
@@ -128,10 +152,20 @@ Result<std::string> TokenKeys::issue(const Claims& claims) const {
                  fmt::format("a tenant's name has at most {} letters, digits, '-' and '_'",
                              kMaxTenantBytes)};
   }
-  std::string text =
-      fmt::format("sk1.{}.{}.{}.", claims.tenant, claims.quota_bytes, claims.expiry_unix_s);
-  if (claims.etcd_quota_bytes != kDefaultEtcdQuotaBytes) {
+  const bool is_narrowed = claims.is_read_only || !claims.prefixes.empty();
+  if (is_narrowed && claims.tenant.empty())
+    return Error{ErrorCode::kInvalid, "only a tenant's token can be narrowed"};
+  if (!std::ranges::all_of(claims.prefixes, is_prefix))
+    return Error{ErrorCode::kInvalid, fmt::format("a prefix has 1 to {} bytes", kMaxNameBytes)};
+  std::string text = fmt::format("sk{}.{}.{}.{}.", is_narrowed ? 2 : 1, claims.tenant,
+                                 claims.quota_bytes, claims.expiry_unix_s);
+  if (is_narrowed || claims.etcd_quota_bytes != kDefaultEtcdQuotaBytes) {
     text += fmt::format("{}.", claims.etcd_quota_bytes);
+  }
+  if (is_narrowed) text += text_of_limits(claims);
+  if (text.size() + kHexDigits > kMaxTokenBytes) {
+    return Error{ErrorCode::kInvalid,
+                 "the prefixes are too many or too long: together they may have about 1,900 bytes"};
   }
   return text + sign(keys_.back(), text);
 }

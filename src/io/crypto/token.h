@@ -3,7 +3,11 @@
 //
 //   sk1.<tenant, or nothing for an administrator>.<quota>.<expiry>.<HMAC-SHA-256 of all before it>
 //
-// An etcd quota other than the default follows the expiry, as one more part.
+// An etcd quota other than the default follows the expiry, as one more part. A token that is
+// narrowed has a form that earlier releases refuse, with all of these parts:
+//
+//   sk2.<tenant>.<quota>.<expiry>.<etcd quota>.<r or w>.<the prefixes in hex, with '-'
+//   between>.<HMAC>
 #pragma once
 
 #include <cstdint>
@@ -24,6 +28,10 @@ struct Claims {
   uint64_t quota_bytes = 0;    // What the tenant may keep in the cluster. 0 is no limit.
   uint64_t expiry_unix_s = 0;  // 0 is never.
   uint64_t etcd_quota_bytes = kDefaultEtcdQuotaBytes;  // What its manifests may take in etcd.
+  // Only a tenant's token can have these. If there are prefixes, the bearer reaches only the
+  // tenant's names that start with one of them.
+  std::vector<std::string> prefixes = {};
+  bool is_read_only = false;
 
   // The prefix of the names of all sessions that belong to the bearer.
   std::string prefix() const { return tenant.empty() ? "" : tenant + "/"; }

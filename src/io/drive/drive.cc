@@ -432,6 +432,4 @@ Result<std::unique_ptr<Disk>> open_drive(EventLoop& loop, const fs::path& folder
   return std::unique_ptr<Disk>(std::move(drive));
 }
 
-fs::path file_of_drive(const fs::path& folder) { return folder / kFile; }
-
 }  // namespace shardkeep

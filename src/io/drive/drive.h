@@ -18,7 +18,4 @@ inline constexpr uint64_t kMinDiskBytes = 32 * kMiB;
 Result<std::unique_ptr<Disk>> open_drive(EventLoop& loop, const std::filesystem::path& folder,
                                          uint64_t bytes);
 
-// A folder without this file is blank.
-std::filesystem::path file_of_drive(const std::filesystem::path& folder);
-
 }  // namespace shardkeep

@@ -47,7 +47,10 @@ rocksdb::Status IndexSpace::prepare_commit(const std::vector<Loan>& loans, uint6
   unmeasured_bytes_ += commit_bytes;
   if (unmeasured_bytes_ >= table_bytes_ || !ended.empty()) {
     unmeasured_bytes_ = 0;
-    if (!has_room_for(commit_bytes)) status = compact();
+    if (!has_room_for(commit_bytes)) {
+      status = drop_log();
+      if (status.ok()) status = compact();
+    }
   }
   for (const auto& pages : ended) warn_once_of(file_.allocate_pages(pages.lower(), length(pages)));
   return status;
@@ -66,6 +69,16 @@ bool IndexSpace::has_room_for(uint64_t commit_bytes) const {
   const uint64_t taken = bytes_taken_by(index_.GetName()) + commit_bytes;
   const uint64_t copied = taken - std::min(taken, tables.levels.back().size);
   return taken + copied + kSpareTables * table_bytes_ <= own_bytes_ + length(lent_);
+}
+
+// RocksDB deletes its log only some time after it has made a table of it. A compaction that began
+// in between would make a fourth copy of the entries, and there is room for three.
+rocksdb::Status IndexSpace::drop_log() const {
+  rocksdb::Status status = index_.SetOptions({{"disable_auto_compactions", "true"}});
+  if (status.ok()) status = index_.Flush({});
+  if (status.ok()) status = index_.PauseBackgroundWork();  // It waits for the deletion.
+  if (status.ok()) status = index_.ContinueBackgroundWork();
+  return status.ok() ? index_.EnableAutoCompaction({index_.DefaultColumnFamily()}) : status;
 }
 
 // It is incomplete if the node is stopping.

@@ -36,6 +36,7 @@ class IndexSpace {
   using Pages = boost::icl::interval_set<uint64_t>;
 
   bool has_room_for(uint64_t commit_bytes) const;
+  rocksdb::Status drop_log() const;
   rocksdb::Status compact() const;
   void warn_once_of(std::error_code error);
 

@@ -26,4 +26,7 @@ Result<HostPort> parse_etcd_endpoint(std::string_view endpoint);
 // `reads` is the number of reads in the transaction that this answers.
 Result<KvReply> decode_reply(const std::string& bytes, size_t reads, size_t parts = 0);
 
+// Whether that release's linearizable reads can be trusted. A prerelease's cannot.
+bool has_mended_its_stale_reads(const std::string& version);
+
 }  // namespace shardkeep

@@ -150,17 +150,10 @@ void sum_up(ClusterReport& cluster) {
                     "smaller zones more racks or memory, or write those sessions anew",
                     crowded_sessions));
   }
-  for (const std::string& name : cluster.safety.nodes_with_wrong_clocks()) {
-    cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kWrongClock));
-  }
-  for (const std::string& name : cluster.safety.nodes_with_other_keys()) {
-    cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kOtherKeys));
-  }
-  for (const std::string& name : cluster.safety.nodes_with_bad_certificates()) {
-    cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kBadCertificate));
-  }
-  for (const std::string& name : cluster.safety.nodes_with_bad_links()) {
-    cluster.alarms.push_back(fmt::format("{}: {}", name, repair::kBadLinks));
+  for (const repair::ObjectionWords& words : repair::words_of_objections()) {
+    if (!words.is_alarm) continue;
+    for (const std::string_view name : repair::nodes_objected_to(words.kind, cluster.safety))
+      cluster.alarms.push_back(fmt::format("{}: {}", name, words.advice));
   }
   // A node that etcd refuses has said so in its own alarm.
   const auto is_refused = [](const ClusterReport::Node& node) {

@@ -67,7 +67,7 @@ void AlarmLogger::poll() {
        "fragments have failed their checksums and were dropped; check this machine's memory and "
        "disk");
   note("old_disk", is_growing(report, "disk.doubted"),
-       "the disk is an old copy, so it serves its fragments but revives no session");
+       "the disk is an old copy, so it serves its fragments but its earlier votes no longer count");
   note("version_mismatch", is_growing(report, "net.version_mismatches"),
        "a client or a node speaks another version of the protocol, and is refused");
 }

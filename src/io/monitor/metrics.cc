@@ -110,6 +110,11 @@ void add_repair(MetricsBuilder& metrics, const wire::RepairReport& repair) {
   metrics.gauge("sessions_in_repair", "Of those, being repaired or moved.", repair.busy_sessions());
   metrics.gauge("sessions_waiting", "Of those, waiting for a node to return.",
                 repair.waiting_sessions());
+  metrics.gauge("sessions_cold", "Of those, yet to be rolled after a reboot of their nodes.",
+                repair.cold_sessions());
+  metrics.gauge("sessions_forked", "Of those, forks.", repair.forks());
+  metrics.gauge("sessions_retired", "Of those, deleted, and kept for their forks.",
+                repair.retired_sessions());
   metrics.gauge("sessions_in_trouble", "Of those, beyond what repair can do.",
                 repair.troubled_sessions());
   metrics.gauge("sessions_evictable", "Of those, created as evictable.",

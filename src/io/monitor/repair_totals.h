@@ -30,6 +30,9 @@ struct RepairTotals {
   uint64_t sessions = 0;
   uint64_t busy_sessions = 0;
   uint64_t waiting_sessions = 0;
+  uint64_t cold_sessions = 0;
+  uint64_t forks = 0;
+  uint64_t retired_sessions = 0;
   uint64_t short_sessions = 0;  // Not whole. They may lack only votes.
   uint64_t troubled_sessions = 0;
   uint64_t evictable_sessions = 0;

@@ -12,6 +12,7 @@ Connection::Connection(boost::asio::io_context& io, Runtime& runtime, WorkerPool
 
 void Connection::attach(std::unique_ptr<ByteStream> stream) {
   stream_ = std::move(stream);
+  read_error_ = 0;
   stream_->when_readable(later(&Connection::on_readable));
   schedule_write();
 }
@@ -72,15 +73,15 @@ std::function<void()> Connection::later(void (Connection::*step)()) {
   return [weak = weak_from_this(), step] {
     const auto self = weak.lock();
     if (!self || self->closed_) return;
-    self->is_background_ ? self->run_when_idle(step) : ((*self).*step)();
+    self->waits_for_turns() ? self->run_in_turn(step) : ((*self).*step)();
   };
 }
 
-void Connection::run_when_idle(void (Connection::*step)()) {
-  const auto place = idle_steps_.emplace(idle_steps_.end());
-  *place = runtime_.clock.when_idle([this, place, step] {
+void Connection::run_in_turn(void (Connection::*step)()) {
+  const auto place = waiting_steps_.emplace(waiting_steps_.end());
+  *place = await_turn([this, place, step] {
     const auto keep = shared_from_this();
-    idle_steps_.erase(place);
+    waiting_steps_.erase(place);
     if (!closed_) (this->*step)();
   });
 }
@@ -103,6 +104,7 @@ void Connection::read_for_a_turn() {
   const Time turn_ends = runtime_.clock.now() + kTurnTime;
   after_frames();  // Those that a worker has left.
   for (size_t bytes = 0; deliver_buffered(frames_left, turn_ends); bytes += read_once()) {
+    if (read_error_ == kDialAgain) return dial_again();
     if (read_error_ != 0) return fail(stream_->describe(read_error_));
     if (lend_reader()) return;
     if (std::exchange(is_drained_, false) || bytes >= kTurnBytes) {
@@ -212,6 +214,7 @@ void Connection::reject_frame() {
   const auto version = reader_.malformed_version();
   if (!version) return fail("it sent a malformed frame, or speaks another protocol");
   runtime_.counters.add("net.version_mismatches");
+  met_another_version_ = true;
   // Sends an empty reply, which carries our version, so that the client can report the mismatch
   // too.
   if (reader_.kind() == FrameKind::kRequest && queue_.empty()) {

@@ -50,11 +50,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // The reader is about to wait for more bytes.
   virtual void on_read() {}
   virtual void on_broken(const std::string& why) = 0;
+  // The stream's handshake has ended with kDialAgain. The queue stays for the next `attach`.
+  virtual void dial_again() {}
   // Reading pauses while this is false. It is checked again after each write, and by
   // `resume_reading`.
   virtual bool wants_frames() const { return true; }
   // Some of the queue may have left.
   virtual void on_written() {}
+
+  // Whether its steps give way to all other events, and how they wait for their turn.
+  virtual bool waits_for_turns() const { return is_background_; }
+  virtual Pending await_turn(std::function<void()> step) {
+    return runtime_.clock.when_idle(std::move(step));
+  }
 
   // Queues a frame. Frames that are queued in one iteration of the loop are written together.
   SendQueue::Ticket send(wire::Priority priority, Frame frame);
@@ -69,20 +77,23 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Time arrival() const;
   // Marks the packets that are sent from now on. The stream must be attached.
   void set_dscp(uint8_t mark) { stream_->set_dscp(mark); }
-  void probe_often(bool on) { stream_->probe_often(on); }
+  ByteStream* stream() { return stream_.get(); }  // Null until it is attached, and once closed.
   // The turns of a background connection are idle tasks, so they give way to all other events.
   void set_background(bool is_background) { is_background_ = is_background; }
   void fail(const std::string& why);
+  // The errno of the write or read that has failed, or 0.
+  int stream_error() const { return write_error_ != 0 ? write_error_ : read_error_; }
 
   Runtime& runtime() { return runtime_; }
   FrameReader& reader() { return reader_; }
   const SendQueue& queue() const { return queue_; }
   bool closed() const { return closed_; }
+  bool met_another_version() const { return met_another_version_; }
   bool peer_is_node() const { return stream_ != nullptr && stream_->peer_is_node(); }
 
  private:
   std::function<void()> later(void (Connection::*step)());
-  void run_when_idle(void (Connection::*step)());
+  void run_in_turn(void (Connection::*step)());
   void on_readable();
   void read_for_a_turn();
   bool deliver_buffered(size_t& frames_left, Time turn_ends);
@@ -107,9 +118,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::unique_ptr<ByteStream> stream_;
   FrameReader reader_;
   SendQueue queue_;
-  std::list<Pending> idle_steps_;
+  std::list<Pending> waiting_steps_;
   bool is_background_ = false;
   bool closed_ = false;
+  bool met_another_version_ = false;
   bool read_paused_ = false;
   bool write_scheduled_ = false;
   bool waits_for_room_ = false;

@@ -5,6 +5,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
+#include <system_error>
 
 #include "base/check.h"
 #include "io/net/limits.h"
@@ -36,6 +38,17 @@ void reserve_descriptors(const ConnectionLimits& limits) {
       fcntl(file, F_DUPFD_CLOEXEC, static_cast<int>(limits.accepted + limits.outgoing));
   if (last >= 0) close(last);
   close(file);
+}
+
+std::jthread reserve_descriptors_aside() {
+  static std::atomic<pid_t> reserved_by = 0;  // A child of a fork begins with a small table.
+  if (reserved_by.exchange(getpid()) == getpid()) return {};
+  const size_t outgoing = limits_of_client().outgoing;
+  try {
+    return std::jthread(reserve_descriptors, ConnectionLimits{.outgoing = outgoing});
+  } catch (const std::system_error&) {
+    return {};
+  }
 }
 
 }  // namespace shardkeep::net

@@ -1,8 +1,10 @@
 // How many connections an event loop keeps. The limits follow from the process's limit on open
-// files, so that no process needs that raised to be safe (journal/connections.md).
+// files, so that no process needs that raised to be safe
+// (journal/decisions/network/connections.md).
 #pragma once
 
 #include <cstddef>
+#include <thread>
 
 namespace shardkeep::net {
 
@@ -25,5 +27,9 @@ ConnectionLimits limits_of_node();
 // its table whenever that is full, which stops a process with several threads for some 30 ms. All
 // nodes would meet that at the same time, when repair opens its connections.
 void reserve_descriptors(const ConnectionLimits& limits);
+// The same for a client, which would meet it when a failure makes it dial. Only the first call in a
+// process does anything. The wait falls on the thread that is returned, which inherits the caller's
+// blocked signals.
+[[nodiscard]] std::jthread reserve_descriptors_aside();
 
 }  // namespace shardkeep::net

@@ -68,6 +68,11 @@ EventLoop::EventLoop(Credentials credentials, LoopOptions options)
 EventLoop::~EventLoop() = default;
 
 Runtime& EventLoop::runtime() { return impl_->runtime; }
+void EventLoop::set_token(std::string token) {
+  impl_->credentials.token = std::move(token);
+  impl_->caller.say_hello_again();
+}
+
 Transport& EventLoop::transport() { return impl_->caller; }
 boost::asio::io_context& EventLoop::io() { return impl_->io; }
 net::Scheduler& EventLoop::scheduler() { return impl_->timers.scheduler(); }
@@ -98,7 +103,9 @@ void EventLoop::run() {
   {
     const auto even_when_idle = boost::asio::make_work_guard(impl_->io);
     impl_->turns.start();
-    while (run_one()) impl_->turns.end_turn();
+    while (run_one()) {
+      if (impl_->options.measures_turns) impl_->turns.end_turn();
+    }
   }
   impl_->io.restart();
 }

@@ -33,6 +33,8 @@ struct LoopOptions {
   // Whether large buffers get huge pages. The first touch of one stops the thread until all of it
   // is cleared, which has taken 6 ms in a virtual machine. A node cannot afford that.
   bool has_huge_buffers = true;
+  // Whether `longest_turn` is measured. That takes a system call for most events of a quiet loop.
+  bool measures_turns = true;
 };
 
 // Only `post` and `stop` may be called from another thread. Every Pending that came from the loop
@@ -44,6 +46,8 @@ class EventLoop {
 
   Runtime& runtime();
   Transport& transport();
+  // Open connections present it before their next request, and later ones from the start.
+  void set_token(std::string token);
   boost::asio::io_context& io();
   net::Scheduler& scheduler();
   // The most processor time that one event has taken in the last minute or two.

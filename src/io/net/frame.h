@@ -14,10 +14,10 @@
 
 #include "base/bytes.h"
 #include "base/runtime.h"
+#include "wire/version.h"
 
 namespace shardkeep::net {
 
-inline constexpr uint8_t kWireVersion = 4;
 inline constexpr size_t kPrefixBytes = 20;
 
 // No call has this id. A reply that carries it asks the client to start no more calls on the

@@ -4,12 +4,13 @@
 
 namespace shardkeep::net {
 
-Pending HandshakeGate::enter(Duration round_trip, std::function<void()> begin) {
+Pending HandshakeGate::enter(Duration round_trip, Duration path, std::function<void()> begin) {
   auto place = std::make_unique<Place>();
   place->gate = this;
   place->round_trip = std::min(round_trip, kLongestWaitForTicket / kWaitForTicketFactor);
   place->begin = std::move(begin);
   places_.push_back(*place);
+  if (path >= kPathTooLongForTicket) place->begin_after(0s);
   time_the_next();
   return place;
 }

@@ -14,8 +14,9 @@ class HandshakeGate {
   explicit HandshakeGate(Clock& clock) : clock_(clock) {}
 
   // Runs `begin` in a later turn. Keep the result until the handshake has ended, well or badly,
-  // which lets all the others begin.
-  [[nodiscard]] Pending enter(Duration round_trip, std::function<void()> begin);
+  // which lets all the others begin. `round_trip` is how long the dial took, and `path` the
+  // network's part of that.
+  [[nodiscard]] Pending enter(Duration round_trip, Duration path, std::function<void()> begin);
 
  private:
   struct Place final : Operation,

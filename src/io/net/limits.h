@@ -59,6 +59,9 @@ inline constexpr Duration kHandicapPerDoubling = 4ms;
 // The same for bulk blocks behind critical ones, and for repair behind that of blocks without
 // margin. It is longer than flows let their pieces wait, and far from making a holder seem silent.
 inline constexpr Duration kHandicapOfLowerClass = 100ms;
+// A handshake waits for its turn no longer than this, which outlasts a crowd. On an overloaded node
+// the least share would take seconds, and the caller may be a node that has a vote to ask for.
+inline constexpr Duration kLongestWaitOfHandshake = 500ms;
 // Tasks share a turn until it has lasted this long, so that it can give jobs to several workers.
 inline constexpr Duration kShortestTurn = 100us;
 // Resumes and background work each get at least this share of a thread, so that both finish on a
@@ -66,14 +69,12 @@ inline constexpr Duration kShortestTurn = 100us;
 // share of a busy core, after which the kernel would make requests wait.
 inline constexpr int kLeastShareOneIn = 8;
 inline constexpr int kIdleMostPercent = 75;
-// A read waits for the slowest of eight holders, so it would nearly always meet a turn of repair.
-// For this long after a read, background work therefore has only this share, unless it is urgent.
-inline constexpr Duration kWorkingAfterARequest = 1s;
-inline constexpr int kIdlePercentBesideReads = 20;
 // Waking a free core takes less than this, even in a virtual machine. If the thread has waited
 // longer for its turns on average, the machine is busy. That is judged this often.
 inline constexpr Duration kLongestWakeUp = 200us;
 inline constexpr Duration kCoreWaitsPeriod = 10ms;
+// A thread's share of a core is taken over this much of the time for which it has wanted one.
+inline constexpr Duration kCoreShareMeasuredOver = 30ms;
 // How far tasks may get ahead of their share, or behind it. A shorter rest would cost more
 // than it saves.
 inline constexpr Duration kShareSlack = 500us;
@@ -113,8 +114,10 @@ inline constexpr size_t kMaxConnectionsOfNode = 512;
 // A dial, a handshake of TLS, or a connection whose bytes are not acknowledged, fails after this
 // long. Until then the kernel keeps trying, which costs far less than a new connection.
 inline constexpr Duration kConnectionTimeout = 20s;
-// A caller whose handshake of TLS has taken this long sends a keepalive every second.
-inline constexpr Duration kSlowHandshake = 1s;
+// A dial or a connection that the peer's kernel has not answered for this long tries another path,
+// from a new port. It is TCP's own first wait, and a tenth of the time that makes a block lost for
+// now.
+inline constexpr Duration kPathPeriod = 1s;
 // A connection waits this long for the ticket of another one's full handshake, beyond two round
 // trips. That is several times what a node takes. Each further connection waits so many times as
 // long, because nodes that are all slow are short of processor time. After the longest wait, all
@@ -122,6 +125,8 @@ inline constexpr Duration kSlowHandshake = 1s;
 inline constexpr Duration kFirstWaitForTicket = 2ms;
 inline constexpr int kWaitForTicketFactor = 4;
 inline constexpr Duration kLongestWaitForTicket = 128ms;
+// On a path this long, the wait would cost the vote among seeds far more than full handshakes do.
+inline constexpr Duration kPathTooLongForTicket = 10ms;
 // The next of a name's addresses is tried after this long, as in RFC 8305.
 inline constexpr Duration kNextAddressDelay = 250ms;
 // A dial to a peer that refuses waits for this share of the time since it began to, up to a limit.

@@ -1,6 +1,8 @@
 #include "io/net/name_lookup.h"
 
 #include <netdb.h>
+#include <sys/socket.h>
+#include <unistd.h>
 
 #include <boost/asio/post.hpp>
 #include <cstring>
@@ -20,11 +22,24 @@ constexpr size_t kMaxLookupThreads = 32;
 
 using Found = Result<std::vector<Endpoint>>;
 
+// The resolver says that a name does not exist if it had no descriptor to read its files with.
+Error lookup_error(int error) {
+  const int probe = socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0);
+  if (probe < 0 && is_shortage(errno)) return {kShortage, describe_errno(errno)};
+  if (probe >= 0) close(probe);
+  if (error == EAI_MEMORY || error == EAI_SYSTEM) return {kShortage, gai_strerror(error)};
+  return {error == EAI_AGAIN ? kNoPath : ErrorCode::kUnavailable, gai_strerror(error)};
+}
+
+Error no_thread(const std::system_error& error) {
+  return {kShortage, std::string("no thread to look up a name: ") + error.what()};
+}
+
 Found ask_the_resolver(const std::string& host) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &list)) {
-    return Error{ErrorCode::kUnavailable, gai_strerror(error)};
+    return lookup_error(error);
   }
   std::vector<Endpoint> endpoints;
   for (const addrinfo* entry = list; entry != nullptr; entry = entry->ai_next) {
@@ -41,7 +56,7 @@ Found ask_the_system(const std::string& host) try {
   std::thread([&] { found = ask_the_resolver(host); }).join();
   return *std::move(found);
 } catch (const std::system_error& error) {
-  return Error{ErrorCode::kUnavailable, error.what()};
+  return no_thread(error);
 }
 
 // One loop's lookups. Asio makes it at the first use, and shuts it down with the loop.
@@ -90,7 +105,7 @@ class Lookups final : public boost::asio::io_context::service {
       try {
         std::thread([link = link_, host] { link->report(host, ask_the_system(host)); }).detach();
       } catch (const std::system_error& error) {
-        link_->report(host, Error{ErrorCode::kUnavailable, error.what()});
+        link_->report(host, no_thread(error));
       }
     }
   }

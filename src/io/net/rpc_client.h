@@ -31,8 +31,9 @@ class RpcClient final : public Transport {
   Pending call_node(const Address& to, NodeId node, ClusterId cluster, const wire::Request& request,
                     CallBuffers buffers, ReplyHandler on_reply) override;
   void reconnect(const Address& to) override;
+  void say_hello_again();  // After the credentials' token has changed.
   Time last_arrival(const Address& from) const override;
-  Time last_shortage() const override { return last_shortage_; }
+  LocalFailure last_shortage() const override { return last_shortage_; }
 
  private:
   class ClientConnection;
@@ -53,7 +54,7 @@ class RpcClient final : public Transport {
   const DscpMarks dscp_;
   HandshakeGate gate_{runtime_.clock};
   std::map<Address, Time> refusing_since_;
-  Time last_shortage_ = Time::min();
+  LocalFailure last_shortage_;
   std::map<Address, size_t> reconnects_;  // Only seeds have any.
   Connections busy_;
   Connections idle_;                           // The one that has been idle longest comes first.

@@ -33,10 +33,11 @@ struct Rank {
 std::optional<Rank> rank_of(const wire::Request& request, Time arrived);
 Rank rank_of_idle_work(Time arrived);
 
-// How often a thread has been given a core, and how long it has waited for one in all.
+// How often a thread has been given a core, and how long in all it has waited for one and had one.
 struct CoreWaits {
   int64_t turns = 0;
   Duration waited{};
+  Duration ran{};
 };
 
 class Scheduler {
@@ -47,9 +48,6 @@ class Scheduler {
   // Tasks of equal rank run in the order in which they were pushed.
   [[nodiscard]] Pending push(Rank rank, std::function<void()> work);
 
-  // Call it for every request. It shows whom background work has to give way to.
-  void note(wire::Priority priority);
-
   // From when a turn may be taken if no event is ready, and from when it goes ahead of events. Both
   // are Time::max() while no task waits.
   Time ready_at() const;
@@ -59,6 +57,7 @@ class Scheduler {
 
   // Whether the thread has lately had to queue for a core.
   bool is_machine_busy();
+  double core_share();  // As in Clock.
 
  private:
   class Task;
@@ -79,11 +78,11 @@ class Scheduler {
   Queue resumes_;
   Queue background_;
   Time paid_until_{};  // When the background work that has run is back within its largest share.
-  Time read_at_ = Time::min();           // The latest request of a working session for bytes.
-  Time urgent_repair_at_ = Time::min();  // The latest one for a block without margin.
   CoreWaits last_waits_;
   Time next_look_{};
   bool is_machine_busy_ = false;
+  CoreWaits waits_of_last_share_;
+  double core_share_ = 1;
 };
 
 }  // namespace shardkeep::net

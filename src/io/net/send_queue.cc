@@ -7,6 +7,8 @@ namespace {
 
 size_t heap_of(const Frame& frame) { return 2 * sizeof frame + frame.head.size(); }
 
+constexpr auto number_of = [](const auto& batched) { return batched.key(); };
+
 }  // namespace
 
 SendQueue::Ticket SendQueue::push(wire::Priority priority, Frame frame) {
@@ -21,13 +23,14 @@ SendQueue::Ticket SendQueue::push(wire::Priority priority, Frame frame) {
 }
 
 void SendQueue::withdraw(Ticket ticket, BufferPool& buffers) {
+  if (empty()) return;
   if (const auto waiting = lanes_[ticket.lane].frames.extract(ticket.number)) {
     uncount(waiting.mapped());
     return;
   }
-  const auto batched = std::ranges::find(batch_, ticket.number, &Batch::value_type::first);
+  const auto batched = std::ranges::find(batch_, ticket.number, number_of);
   if (batched == batch_.end()) return;
-  Frame& frame = batched->second;
+  Frame& frame = batched->mapped();
   if (batched != batch_.begin() || sent_bytes_ == 0) {
     uncount(frame);
     batch_.erase(batched);
@@ -42,22 +45,22 @@ void SendQueue::withdraw(Ticket ticket, BufferPool& buffers) {
 }
 
 bool SendQueue::is_batched(Ticket ticket) const {
-  return std::ranges::find(batch_, ticket.number, &Batch::value_type::first) != batch_.end();
+  return std::ranges::find(batch_, ticket.number, number_of) != batch_.end();
 }
 
 SendQueue::Pieces SendQueue::next_batch() {
   size_t batch_bytes = 0;
-  for (const auto& [number, frame] : batch_) batch_bytes += frame.size();
-  while (batch_.size() < kBatchFrames && batch_bytes - sent_bytes_ < kBatchBytes) {
-    Lane* lane = next_lane();
-    if (lane == nullptr) break;
-    move_to_batch(*lane);
-    batch_bytes += batch_.back().second.size();
+  for (const auto& batched : batch_) batch_bytes += batched.mapped().size();
+  while (batch_.size() < std::min(frames_, kBatchFrames) &&
+         batch_bytes - sent_bytes_ < kBatchBytes) {
+    move_to_batch(*next_lane());
+    batch_bytes += batch_.back().mapped().size();
   }
 
   Pieces pieces;
   size_t skip_bytes = sent_bytes_;
-  for (const auto& [number, frame] : batch_) {
+  for (const auto& batched : batch_) {
+    const Frame& frame = batched.mapped();
     for (const ByteView part : {std::as_bytes(std::span(frame.head)), frame.payload}) {
       const ByteView rest = part.subspan(std::min(skip_bytes, part.size()));
       skip_bytes -= part.size() - rest.size();
@@ -69,17 +72,20 @@ SendQueue::Pieces SendQueue::next_batch() {
 
 void SendQueue::advance(size_t bytes) {
   sent_bytes_ += bytes;
-  while (!batch_.empty() && sent_bytes_ >= batch_.front().second.size()) {
-    sent_bytes_ -= batch_.front().second.size();
-    uncount(batch_.front().second);
-    batch_.pop_front();
+  auto unsent = batch_.begin();
+  for (; unsent != batch_.end() && sent_bytes_ >= unsent->mapped().size(); ++unsent) {
+    sent_bytes_ -= unsent->mapped().size();
+    uncount(unsent->mapped());
   }
+  batch_.erase(batch_.begin(), unsent);
 }
 
 void SendQueue::restamp_batch(Time now) {
   bool has_begun = sent_bytes_ > 0;
-  for (auto& [number, frame] : batch_) {
-    if (!std::exchange(has_begun, false) && frame.is_stamped && number > last_number_held_up_) {
+  for (auto& batched : batch_) {
+    Frame& frame = batched.mapped();
+    if (!std::exchange(has_begun, false) && frame.is_stamped &&
+        batched.key() > last_number_held_up_) {
       restamp(frame, now);
     }
   }
@@ -102,7 +108,7 @@ void SendQueue::move_to_batch(Lane& lane) {
     const bool waits = &other != &lane && !other.frames.empty();
     other.overtaken_bytes = waits ? other.overtaken_bytes + first.mapped().size() : 0;
   }
-  batch_.emplace_back(first.key(), std::move(first.mapped()));
+  batch_.push_back(std::move(first));
 }
 
 void SendQueue::uncount(const Frame& frame) {

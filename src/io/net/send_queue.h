@@ -5,8 +5,8 @@
 
 #include <array>
 #include <boost/container/static_vector.hpp>
-#include <list>
 #include <map>
+#include <vector>
 
 #include "io/net/frame.h"
 #include "io/net/limits.h"
@@ -53,11 +53,12 @@ class SendQueue {
   size_t heap_bytes() const { return heap_bytes_; }  // Without the payloads, which are only lent.
 
  private:
+  using Frames = std::map<uint64_t, Frame>;
   struct Lane {
-    std::map<uint64_t, Frame> frames;
+    Frames frames;
     size_t overtaken_bytes = 0;
   };
-  using Batch = std::list<std::pair<uint64_t, Frame>>;
+  using Batch = std::vector<Frames::node_type>;
 
   Lane* next_lane();
   void move_to_batch(Lane& lane);

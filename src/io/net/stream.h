@@ -3,6 +3,7 @@
 
 #include <sys/uio.h>
 
+#include <cerrno>
 #include <chrono>
 #include <cstddef>
 #include <functional>
@@ -12,6 +13,9 @@
 #include <system_error>
 
 namespace shardkeep::net {
+
+// The error of a stream that has carried nothing, and whose handshake may succeed on a new one.
+inline constexpr int kDialAgain = ERESTART;
 
 struct Transfer {
   size_t bytes = 0;  // If this is fewer than offered, wait before trying again.
@@ -52,6 +56,10 @@ class ByteStream {
   virtual void set_dscp(uint8_t /*mark*/) {}
   // While this is on, a quiet stream finds out within a second that its peer has rebooted.
   virtual void probe_often(bool /*on*/) {}
+  // The kernel's measure of the round trip, which leaves out the waits of both processes.
+  virtual std::chrono::nanoseconds path_round_trip() const { return {}; }
+  // Whether the kernel has had to repeat itself, and has had no acknowledgement for that long.
+  virtual bool is_unacknowledged_for(std::chrono::nanoseconds /*time*/) const { return false; }
 
   virtual bool peer_is_node() const { return false; }
   virtual std::string describe(int error) const { return std::generic_category().message(error); }

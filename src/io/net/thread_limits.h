@@ -11,7 +11,7 @@ struct ThreadLimits {
   double busy_share = 0.75;
   // Whether waiting for a core counts as being busy. That speeds up resumes on busy hosts, and is
   // on for clients. In nodes it doubled the time of working sessions' reads
-  // (journal/worker-pool.md).
+  // (journal/decisions/network/worker-pool.md).
   bool makes_up_for_waits = false;
 };
 

@@ -13,7 +13,7 @@ CoreWaits read_core_waits() {
   int64_t waited_ns = 0;
   int64_t turns = 0;
   std::ifstream("/proc/thread-self/schedstat") >> ran_ns >> waited_ns >> turns;
-  return {turns, std::chrono::nanoseconds(waited_ns)};
+  return {turns, std::chrono::nanoseconds(waited_ns), std::chrono::nanoseconds(ran_ns)};
 }
 
 class Timers::Timer final : public Operation {

@@ -32,6 +32,7 @@ class Timers final : public Clock {
     return scheduler_.push(rank_of_idle_work(now()), std::move(fire));
   }
   bool is_machine_busy() override { return scheduler_.is_machine_busy(); }
+  double core_share() override { return scheduler_.core_share(); }
 
   // The event loop takes its turns.
   Scheduler& scheduler() { return scheduler_; }

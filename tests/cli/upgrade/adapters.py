@@ -122,7 +122,9 @@ def leave_waiting(saver):
 
 
 def answer_waiting(saver):
-    done = tools(saver, threading.Event()).invoke(Command(resume="to pay"), config_of("tools"))
+    (at_once := threading.Event()).set()
+    in_turn = config_of("tools") | {"max_concurrency": 1}  # LangGraph knows calls by their order.
+    done = tools(saver, at_once).invoke(Command(resume="to pay"), in_turn)
     assert [it.content for it in done["messages"][1:]] == ["to look", "to pay"]
     team(saver).update_state(config_of("team"), None, "__copy__")
     assert team(saver).invoke(Command(resume="B"), config_of("team"))["answers"] == ["A", "B"]

@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from test_upgrade import NEW, OLD, PYTHON, program_of
+from releases import NEW, PYTHON, V0_2, install, program_of
 
 FILL = """
 import contextlib, shardkeep, time
@@ -25,14 +25,12 @@ with contextlib.suppress(shardkeep.Error):
 
 @pytest.mark.known_bug("H847", "assert is_ready")
 def test_a_full_cluster_gets_ready_after_the_upgrade(shell):
-    shell.program = program_of(OLD)
+    shell.program = program_of(V0_2)
     nodes = shell.up("--racks", 9)["nodes"]
-    env = shell.env | {"PYTHONPATH": str(OLD)}
+    env = shell.env | {"PYTHONPATH": str(V0_2)}
     subprocess.run([PYTHON, "-c", FILL], env=env, check=True)
     shell.stop_all(nodes)
-    shell.program = program_of(NEW)
-    for node in nodes:
-        node["command"][0] = shell.program
+    install(shell, NEW, nodes)
     shell.launch(nodes)
 
     def is_ready():

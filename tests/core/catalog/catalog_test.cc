@@ -17,6 +17,12 @@ struct CatalogTest : ClusterTest {
     return await<Catalog::Outcome>(
         [&](auto done) { return catalog(node).update("key", add_x, Urgency::kForeground, done); });
   }
+  Result<Catalog::Outcome> append_to_new(const std::string& key) {
+    return await<Catalog::Outcome>([&](auto done) {
+      return catalog().update(key, add_x, Urgency::kForeground, done, {},
+                              /*is_likely_absent=*/true);
+    });
+  }
   Result<std::vector<Catalog::Item>> get(Consistency consistency) {
     return await<std::vector<Catalog::Item>>(
         [&](auto done) { return catalog().get({"key"}, consistency, done); });
@@ -78,6 +84,7 @@ TEST_F(CatalogTest, ARefusedCompactionIsAnAlarmUntilEtcdAllowsIt) {
       const Error error{ErrorCode::kUnavailable, fmt::format("etcd{}: denied", kRefusal)};
       return clock.after(1ms, [done, error] { done(error); });
     }
+    Pending size_in_use(Callback<uint64_t> done) override { return member.size_in_use(done); }
     Kv& member;
     Clock& clock;
     bool refuses = true;
@@ -152,6 +159,27 @@ TEST_F(CatalogTest, ASwapNeedsNoReadOfAKeyThatTheNodeHasJustSeen) {
   EXPECT_EQ(append()->item.value, "xx");
 }
 
+TEST_F(CatalogTest, ANewKeyNeedsNoReadSoonAfterAnyOtherAndOneThatExistsIsNotOverwritten) {
+  ASSERT_TRUE(await<Catalog::Outcome>(
+      [&](auto done) { return catalog(1).update("taken", add_x, Urgency::kForeground, done); }));
+  ASSERT_TRUE(get(Consistency::kLinearizable));
+  const sim::GatePtr reads =
+      world.network().hold(sim::from(nodes[0]->process.host()) & ~sim::etcd_writes());
+  EXPECT_EQ(append_to_new("free")->item.value, "x");
+  EXPECT_EQ(append_to_new("taken")->item.value, "xx");
+}
+
+TEST_F(CatalogTest, ANewKeyThatComesSecondsAfterAnyReadLeavesARolledBackEtcdAlone) {
+  const Revision backup = etcd.keys().revision();
+  for (int i = 0; i < 100; ++i) etcd.commit({.writes = {{"other", "1"}}});
+  ASSERT_TRUE(get(Consistency::kLinearizable));
+  world.run_for(kEtcdDeadline + 1s);
+  etcd.roll_back_to(backup);
+
+  EXPECT_FALSE(append_to_new("key"));
+  EXPECT_EQ(get(Consistency::kAnyCopy)->front().value, std::nullopt);
+}
+
 TEST_F(CatalogTest, AStaleMemoryOfAKeyDecidesNothing) {
   const auto update = [&](const Catalog::Edit& edit) {
     return *await<Catalog::Outcome>(
@@ -221,6 +249,26 @@ TEST_F(CatalogTest, ANodeOfALargeFleetWaitsOutACrowdBeforeItHedgesARead) {
   };
   EXPECT_GT(hedges_while_etcd_takes_100_ms(3), 0);
   EXPECT_EQ(hedges_while_etcd_takes_100_ms(4000), 0);
+}
+
+TEST_F(CatalogTest, OneStallOfEtcdDoesNotMakeALaterReadWaitLongForADeadMember) {
+  for (int read = 0; read < 8; ++read) ASSERT_TRUE(get(Consistency::kAnyCopy));
+  for (int member = 0; member < etcd.size(); ++member) etcd.freeze(member);
+  const Pending stalled = catalog().get({"key"}, Consistency::kAnyCopy, [](auto) {});
+  world.run_for(1s);
+  for (int member = 0; member < etcd.size(); ++member) etcd.thaw(member);
+  world.run_for(100ms);
+
+  // Only the member that the node asks first fails to answer.
+  const sim::Host* first = nullptr;
+  const sim::GatePtr held = world.network().hold([&](const sim::Packet& packet) {
+    if (packet.from != &nodes[0]->process.host()) return false;
+    if (first == nullptr) first = packet.to;
+    return packet.to == first;
+  });
+  const Duration began = world.now();
+  ASSERT_TRUE(get(Consistency::kAnyCopy));
+  EXPECT_LT(world.now() - began, 100ms);
 }
 
 TEST_F(CatalogTest, AnotherEtcdIsAnAlarmAndNeverSaysThatAKeyIsGone) {

@@ -67,6 +67,22 @@ TEST_F(ClerksTest, TheChangesOfAllNodesShareATransaction) {
   EXPECT_EQ(transactions, 1);
 }
 
+TEST_F(ClerksTest, ChangesThatCanWaitEndAsFarApartAsTheyBeganAndOthersAtOnce) {
+  constexpr size_t kChanges = 8;
+  for (size_t i = 0; i < kChanges; ++i) {
+    change_at(*nodes[i % nodes.size()]);
+    world.run_for(20ms);
+  }
+  change_at(*nodes[0], kShortWaitForAGroup);
+  ASSERT_TRUE(world.run_until([&] { return applied >= 2; }, kShortWaitForAGroup + 20ms));
+  for (size_t ended = 2; ended <= kChanges; ++ended) {
+    EXPECT_TRUE(world.run_until([&] { return applied >= ended; }, 30ms));
+    EXPECT_EQ(applied, ended);
+  }
+  expect_each_applied_once(*nodes[0], 30ms);
+  EXPECT_EQ(transactions, 1);
+}
+
 TEST_F(ClerksTest, ChangesGoToEtcdByThemselvesIfTheClerkFailsBeforeOrAfterItHasSentThem) {
   TestNode& clerk = find_clerk();
   TestNode& other = *nodes[&clerk == nodes[0].get() ? 1 : 0];
@@ -82,6 +98,27 @@ TEST_F(ClerksTest, ChangesGoToEtcdByThemselvesIfTheClerkFailsBeforeOrAfterItHasS
     gate = nullptr;
     expect_each_applied_once(other, 0s);
   }
+}
+
+// So it is when the nodes are short of cores.
+TEST_F(ClerksTest, AClerkThatStuttersKeepsTheChangesThatCanWaitAndDelaysNoOthersForLong) {
+  TestNode& clerk = find_clerk();
+  TestNode& other = *nodes[&clerk == nodes[0].get() ? 1 : 0];
+  expect_each_applied_once(other, 1s);
+  clerk.process.pause();
+  change_at(other, kShortWaitForAGroup);
+  ASSERT_TRUE(world.run_until([&] { return applied == changes.size(); }, 900ms));
+  clerk.process.resume();
+  transactions = 0;
+  for (int stutter = 0; stutter < 5; ++stutter) {
+    world.run_for(300ms);
+    clerk.process.pause();
+    for (int i = 0; i < 20; ++i) change_at(other);
+    world.run_for(1400ms);
+    clerk.process.resume();
+  }
+  expect_each_applied_once(other, 1s);
+  EXPECT_LE(transactions, 10);
 }
 
 TEST_F(ClerksTest, ChangesThatCannotWaitAndProofsShareTransactionsOnlyWhileEtcdIsCrowded) {

@@ -19,6 +19,7 @@ struct CountingKv : Kv {
   Pending compact(Revision before, Callback<Ok> done) override {
     return member.compact(before, done);
   }
+  Pending size_in_use(Callback<uint64_t> done) override { return member.size_in_use(done); }
   Kv& member;
   uint64_t reads = 0;
   uint64_t keys_walked = 0;

@@ -17,7 +17,8 @@ inline ClusterId found_test_cluster(sim::Etcd& etcd, const wire::ClusterSettings
   return cluster_in(etcd.commit(Founding{"test", ClusterId{0x7e57}, settings}.txn()).pages[0]);
 }
 
-struct TestNode : Service {
+// It has no storage, and takes any name whose member is silent.
+struct TestNode : Service, Claimant {
   TestNode(sim::Process& in, sim::Etcd& etcd, wire::Member member,
            const wire::ClusterSettings& founding, CatalogStamp known = {})
       : process(in),
@@ -27,9 +28,20 @@ struct TestNode : Service {
     process.listen(*this);
     opening = catalog.open(
         known.cluster != ClusterId{} ? known.cluster : found_test_cluster(etcd, founding),
-        [this] { membership.join(self); });
+        [this] { membership.join(self, *this); });
   }
   ~TestNode() override { process.kill(); }
+
+  wire::Claim claim() const override {
+    wire::Claim claim;
+    claim.set_node(self.node());
+    return claim;
+  }
+  bool may_replace() const override { return true; }
+  void overtake(DiskStamp) override {}
+  DiskStamp renounce(DiskStamp /*in_etcd*/) override { return {.value = 1}; }
+  void on_registration(uint64_t) override {}
+  void on_refusal(std::string why) override { ADD_FAILURE() << why; }
 
   NodeId id() const { return NodeId{self.node()}; }
   Bytes receive_buffer_for(const wire::Request&, size_t) override { return {}; }

@@ -212,6 +212,14 @@ TEST_F(FlowTest, FillsAFastLinkWithinFifteenRoundTripsThatTheHostsMakeLong) {
   EXPECT_GT(rates({&download}, 10ms)[0], 0.9 * 25'000 * kMbit);
 }
 
+TEST_F(FlowTest, FillsAFastLinkWithinEightRoundTripsOfALongPath) {
+  Link link(process_, 2000 * kMbit);
+  link.way_there = link.way_back = 18ms;
+  Download download(process_.runtime(), link, wire::RESUME_CRITICAL);
+  world_.run_for(20ms + 8 * 36ms);
+  EXPECT_GT(rates({&download}, 3 * 36ms)[0], 0.9 * 2000 * kMbit);
+}
+
 TEST_F(FlowTest, KeepsTheLinkBusyWhileItsThreadWaitsForACore) {
   Link link(process_, 1000 * kMbit);
   link.absence = 8ms;

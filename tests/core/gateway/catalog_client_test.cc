@@ -103,6 +103,54 @@ TEST_F(ManyRequests, AChangeStaysWithAGatewayThatIsBusyAndLeavesItOnceItIsSilent
   EXPECT_EQ(held->held().size(), 2);
 }
 
+// The look-up with which a resume begins. The first gateway answers its ping, and never the
+// request.
+struct FirstLookup : ManyRequests {
+  FirstLookup() {
+    EXPECT_TRUE(await<wire::Reply>([&](auto done) {
+      return catalog_client->ask(list_members(), [done](const wire::Reply& reply) { done(reply); });
+    }));
+    held = world.network().hold(sim::requests(wire::Request::kLookup));
+    questions.push_back(catalog_client->lookup("s", Freshness::kMaybeStale, [](const auto&) {}));
+    world.run_for(5ms);
+  }
+
+  static wire::Request list_members() {
+    wire::Request request;
+    request.mutable_list_members();
+    return request;
+  }
+
+  sim::GatePtr held;
+};
+
+TEST_F(FirstLookup, LeavesAGatewayThatFailsAfterItsPingWithinATenthOfASecond) {
+  ASSERT_EQ(held->held().size(), 1);
+  const sim::GatePtr silent = world.network().isolate({held->held().front()->to});
+  world.run_for(100ms);
+  EXPECT_EQ(held->held().size(), 2);
+}
+
+TEST_F(FirstLookup, StaysWithABusyGatewayForASecondAndPingsItEverMoreRarely) {
+  const uint64_t pings_before = peers.runtime().counters.values().at("peer.pings");
+  world.run_for(900ms);
+  EXPECT_EQ(held->held().size(), 1);
+  EXPECT_LE(peers.runtime().counters.values().at("peer.pings") - pings_before, 6);
+}
+
+TEST_F(FirstLookup, WaitsNoLongerForABusyGatewayBecauseTheNextOneIsDead) {
+  std::set<const sim::Host*> asked{held->held().front()->to};
+  const sim::Host* dead = nullptr;
+  world.run_for(900ms);
+  const sim::GatePtr silent = world.network().hold([&](const sim::Packet& packet) {
+    if (packet.from != &client.host()) return false;
+    if (asked.insert(packet.to).second && dead == nullptr) dead = packet.to;
+    return packet.to == dead;
+  });
+  world.run_for(200ms);
+  EXPECT_EQ(asked.size(), 3);
+}
+
 // All answer pings. They are given their behaviours in the order in which they are first asked.
 struct OddGateways : testing::Test {
   struct Behaviour {

@@ -67,6 +67,17 @@ TEST(ManifestShelf, GivesBackMovesGuestsVacanciesSuccessorsAndFieldsOfLaterRelea
   EXPECT_FALSE(shelf.has_in_its_open_extent(is_node(3))(item));
 }
 
+TEST(ManifestShelf, KnowsTheVotersOfAnOpenExtentThatHasCopies) {
+  wire::Manifest manifest = manifest_on(1, 2);
+  wire::Slot& slot = *manifest.mutable_extents(1)->mutable_slots(7);
+  name_node(*slot.mutable_incoming(), 50);
+  name_node(*slot.add_parked(), 51);
+  ManifestShelf shelf;
+  const auto item = shelf.add(manifest);
+  EXPECT_TRUE(shelf.has_in_its_open_extent(is_node(2))(item));
+  EXPECT_FALSE(shelf.has_in_its_open_extent(is_node(1))(item));
+}
+
 TEST(ManifestShelf, KnowsTheHoldersAndExtentsOfALongManifest) {
   const wire::Manifest manifest = manifest_on(1, kMaxShelvedExtents + 1);
   ManifestShelf shelf;

@@ -308,7 +308,8 @@ TEST_F(Placement, RacksAreLoadedInProportionToTheirMemory) {
   EXPECT_NEAR(in_large / in_small, 2, 0.06);
 }
 
-// The figures of journal/placement.md: sessions of 2,250 blocks in 9 extents, and 3 racks lost.
+// The figures of journal/decisions/repair/placement.md: sessions of 2,250 blocks in 9 extents, and
+// 3 racks lost.
 TEST_F(Placement, OneRackSetPerSessionConfinesTheDamageBeyondTolerance) {
   build(200);
   constexpr int kSessions = 60000;

@@ -86,7 +86,10 @@ TEST_F(SpareFragment, IsKeptIfOthersBecomeCorruptWhileOneIsSlowToVerify) {
 
 // Two racks fail together, so both slots move in one pass, which reads and checks the block.
 TEST_F(SpareFragment, IsKeptIfOthersBecomeCorruptAfterThePassHasRebuiltTheBlock) {
-  GatePtr rebuilt = cluster().network().hold(replies(Request::kRebuild));
+  // A node that has yet to hear of the pause's end refuses the task.
+  GatePtr rebuilt = cluster().network().hold(replies(Request::kRebuild) & [](const Packet& packet) {
+    return packet.reply->status() == wire::Reply::OK;
+  });
   steer([](wire::Steer& s) { s.set_paused(true); });
   usual[0]->power_off();
   run_for(10s);

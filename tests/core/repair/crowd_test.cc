@@ -188,10 +188,15 @@ TEST_F(Crowd, BusyMachinesPutOffTheirTurnsAndStillFinish) {
   for (int session = 0; session < 10 * kSessions; ++session) leave(std::to_string(session), 1, 0);
   for (Node& node : cluster().nodes()) node.host().extra_delay = 1us;
   report_failures(100);
-  cluster().nodes().back().power_off();
+  Node& victim = cluster().nodes().back();
+  const auto any_names_it = [&] {
+    return std::ranges::any_of(written_, [&](auto& entry) { return names(entry.first, victim); });
+  };
+  victim.power_off();
   run_for(25s);
-  EXPECT_FALSE(all_are_whole());
+  EXPECT_TRUE(any_names_it());
   run_for(35s);
+  EXPECT_FALSE(any_names_it());
   EXPECT_TRUE(all_are_whole());
 }
 

@@ -48,6 +48,12 @@ TEST(RepairDecisions, AScanIsFollowedByAtMostOneChangeOfTheManifest) {
       {"a swap comes before tasks", {}, kChanges | kTasks, kSwap},
       {"tasks need no change", {}, kTasks, kKeepManifest},
       {"a roll gives way", {.roll_may_wait = true}, kARoll, kRollGently},
+      {"spare slots need no turn",
+       {.is_before_turn = true, .spares_go_first = true},
+       kARoll,
+       kUseSpares},
+      {"tasks need no spare slots", {.spares_go_first = true}, kTasks, kKeepManifest},
+      {"a roll lets fragments go first", {.others_go_first = true}, kARoll, kGiveWay},
       {"a helper rolls first", {.helper_could_roll = true}, kChanges, kRollThroughHelper},
       {"work waits for its turn", {.is_before_turn = true}, kTasks, kAwaitTurn},
       {"no work needs no turn", {.is_before_turn = true}, kNothing, kKeepManifest},
@@ -132,11 +138,6 @@ TEST(RepairDecisions, AScanCallsASessionWholeOrLostOnlyOnEvidence) {
       {"a lost end of unknown length", {.end = kLost}, kNothing, false, 1},
       {"voters that may return", {.end = kUnreachable, .length = 5}, kNothing, false, {}},
       {"voters long gone", {.end = kUnreachable, .has_lost_most_voters = true}, kNothing, false, 1},
-      {"voters with disks",
-       {.end = kUnreachable, .awaits_its_revival = true, .has_lost_most_voters = true},
-       kNothing,
-       false,
-       {}},
   };
   for (VerdictRow row : rows) {
     SessionCondition condition;

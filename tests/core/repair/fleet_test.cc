@@ -94,6 +94,10 @@ TEST_F(Fleet, StewardsThatDisagreeAboutWhoIsFlappingDoNotUndoEachOthersRollsForE
   start({.racks = 20});
   leave_many(10);
   std::deque<Node>& nodes = cluster().nodes();
+  // A steward passes its penalties on, which could end the disagreement.
+  std::vector<Host*> hosts;
+  for (Node& node : nodes) hosts.push_back(&node.host());
+  const GatePtr news = cluster().network().hold(requests(Request::kPenalty) & from(hosts));
   for (size_t i = 0; i < nodes.size(); ++i) {
     for (size_t other = 0; other < 4; ++other) {
       Request request;

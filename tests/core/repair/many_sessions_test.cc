@@ -66,6 +66,13 @@ TEST_F(ManySessions, ThatAreIdleKeepOnlyTheBytesOfTheirManifests) {
   const uint64_t cached =
       server.report().memory().index_bytes() - server.store().memory_use().index_bytes();
   EXPECT_LT(cached, kSessions * 300);
+
+  // Nor does a survey leave them parsed.
+  const uint64_t parsed = count("manifest_cache.unshelved");
+  wire::Request question;
+  question.mutable_node_status()->set_stopping("node-0");
+  ASSERT_NE(ask(cluster().nodes()[0], question).safety().view(), 0);
+  EXPECT_LT(count("manifest_cache.unshelved") - parsed, 10);
   EXPECT_EQ(server.cached_extents("parked/7")[0].id, manifest("parked/7").extents(0).id());
 }
 
@@ -123,6 +130,12 @@ TEST_F(ManySessions, AreCreatedAndLookedAfterThoughAGatewayDiesWithTheirHints) {
   run_for(3min);
   EXPECT_EQ(status().sessions(), 100);
   for (int i = 0; i < 100; ++i) {
+    const std::string session = "parked/" + std::to_string(i);
+    for (Node* victim : victims) EXPECT_EQ(std::ranges::count(holders(session), victim), 0);
+    EXPECT_THAT(copies(session), testing::ElementsAre(kCriticalCopies));
+  }
+  run_for(2 * repair::kNeedlessSlotKeptFor);
+  for (int i = 0; i < 100; ++i) {
     for (Node* victim : victims) EXPECT_FALSE(names("parked/" + std::to_string(i), *victim));
   }
 }
@@ -138,6 +151,22 @@ TEST_F(ManySessions, AreAllCheckedAfterARestartWithoutWaitingForTurnsAtEtcd) {
   node.start();
   EXPECT_TRUE(within(3s, [&] { return node.is_caught_up(); }));
   EXPECT_LT(count("manifest_cache.reads") - reads, 200);
+}
+
+TEST_F(ManySessions, AreNotAllReadAgainWhenANodeRestarts) {
+  start({.racks = 60, .arena_bytes = 4 * kMiB});
+  park(600);
+  run_for(1min);
+  Node& node = cluster().nodes()[5];
+  const size_t slots = node.server().store().sessions().size();
+  const uint64_t read = count("repair.manifests_read_again");
+  node.stop_cleanly();
+  run_for(5s);
+  node.start();
+  ASSERT_TRUE(within(1min, [&] { return node.is_caught_up(); }));
+  run_for(1min);
+  // The node itself reads each of its own once more.
+  EXPECT_LT(count("repair.manifests_read_again") - read, slots / 2);
 }
 
 TEST_F(ManySessions, WaitForThoseWhoseBlocksHaveLessMargin) {
@@ -164,11 +193,13 @@ TEST_F(ManySessions, WaitForThoseWhoseBlocksHaveLessMargin) {
   std::map<std::string, size_t> place_of;  // Among the 90 or so of its steward.
   cluster().etcd().tap([&](const KvTxn& txn) {
     constexpr std::string_view kFolder = "/sessions/";
+    auto earlier = begun;  // The changes of one transaction take effect together.
     for (const KvWrite& write : txn.writes) {
       const size_t at = write.key.find(kFolder);
       if (at == std::string::npos) continue;
       const std::string session = write.key.substr(at + kFolder.size());
-      if (!place_of.contains(session)) place_of[session] = begun[steward_of[session]]++;
+      const Node* its_steward = steward_of[session];
+      if (place_of.emplace(session, earlier[its_steward]).second) ++begun[its_steward];
     }
   });
   for (Node* victim : victims) victim->power_off();
@@ -214,6 +245,12 @@ TEST_F(ManySessions, AreRepairedTogetherThoughEtcdCommitsLateAndSomeAreDeletedMe
   EXPECT_GT(count("catalog.changes_in_groups"), kSessions);
   EXPECT_GT(count("catalog.own_write_recognised"), 0);
   EXPECT_EQ(count("catalog.alarm"), 0);
+  EXPECT_EQ(status().degraded_blocks(), 0);
+  for (int i = 0; i < kSessions; ++i) {
+    if (i % 20 == 0) continue;
+    EXPECT_EQ(std::ranges::count(holders("parked/" + std::to_string(i)), &cluster().nodes()[1]), 0);
+  }
+  run_for(2 * repair::kNeedlessSlotKeptFor);
   for (int i = 0; i < kSessions; ++i) {
     if (i % 20 == 0) continue;
     const std::string session = "parked/" + std::to_string(i);

@@ -51,7 +51,10 @@ TEST_F(Order, NoMarginThenResumedThenCriticalThenBulkAcrossSessionsAndStewards) 
     records += 1 + done.further_size();
     order.push_back(kind == "no margin" && done.sources_size() == 9 ? "bulk" : kind);
   });
+  // A node that has yet to hear of the pause's end would refuse its part of a task.
+  GatePtr until_all_know = cluster().network().hold(requests(Request::kRebuild));
   steer([](wire::Steer& s) { s.set_paused(false); });
+  until_all_know.reset();
   ASSERT_TRUE(within(2min, [&] { return status().degraded_blocks() == 0; }));
   ASSERT_EQ(records, 4 * 2 * 15);
   // The very first starts before the others have been asked for.

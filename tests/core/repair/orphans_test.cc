@@ -1,4 +1,5 @@
 // Sessions whose holders have all lost their memory, are down, or are gone for good.
+#include "sim/etcd/exchange.h"
 #include "tests/core/repair/rig.h"
 #include "wire/extent.h"
 
@@ -185,6 +186,34 @@ TEST_F(Orphans, ThousandsOfSessionsAreAllFoundAndExpiredAtABoundedCostToEtcd) {
   EXPECT_EQ(most_lost, kSessions);
   EXPECT_EQ(count("repair.orphans_expired"), kSessions);
   EXPECT_LE(most_calls_per_s, 200);
+}
+
+TEST_F(Orphans, TheSweepReadsThousandsOfManifestsASecondAndThenRests) {
+  Shape shape{.racks = 3, .arena_bytes = 16 * kMiB};
+  shape.server.founding.set_tolerance(1);
+  start(shape);
+  for (int i = 0; i < 3000; ++i)
+    ASSERT_TRUE(ScriptedSession::create(cluster().client("owner"), std::to_string(i)).ok());
+  std::vector<Duration> read_at;
+  cluster().network().tap([&](const Packet& packet) {
+    const auto* exchange = dynamic_cast<const EtcdExchange*>(&packet);
+    if (exchange && !exchange->is_answered() && exchange->txn().serializable &&
+        exchange->txn().reads.size() > 100) {
+      read_at.push_back(cluster().world().now());
+    }
+  });
+  const auto end_a_sweep = [this] {
+    const uint64_t sweeps = count("repair.orphan_sweeps");
+    return within(1min, [&] { return count("repair.orphan_sweeps") > sweeps; });
+  };
+  run_for(10s);
+  ASSERT_TRUE(end_a_sweep());
+  const Duration ended_at = cluster().world().now();
+  read_at.clear();
+  ASSERT_TRUE(end_a_sweep());
+  ASSERT_EQ(read_at.size(), 30);
+  EXPECT_GT(read_at.front() - ended_at, 15s);
+  EXPECT_LT(read_at.back() - read_at.front(), 1s);
 }
 
 }  // namespace

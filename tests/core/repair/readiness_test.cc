@@ -310,7 +310,7 @@ TEST_F(Readiness, NothingMayStopWhileAStewardHasNotHeardOfAReboot) {
   others[0]->start();
   run_for(500ms);
   const wire::Safety safety = ask_to_stop(others[1]->name());
-  EXPECT_THAT(safety.silent_nodes(), testing::IsEmpty());
+  EXPECT_FALSE(repair::has_objection(wire::Objection::SILENT, safety));
   EXPECT_FALSE(repair::is_safe(safety));
 }
 

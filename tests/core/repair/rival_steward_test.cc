@@ -18,6 +18,12 @@ class RivalSteward : public RepairTest {
     old = holders("s");
     steer([](wire::Steer& s) { s.set_paused(true); });
     for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_drain(node.name()); });
+    Request roll;  // A paused steward makes none by itself.
+    roll.mutable_help()->set_session("s");
+    roll.mutable_help()->set_extent(manifest("s").extents(0).id());
+    for (size_t slot = kFirstSpareSlot; slot < old.size(); ++slot)
+      roll.mutable_help()->add_nodes(raw(old[slot]->id()));
+    ASSERT_EQ(ask(steward("s"), roll).status(), wire::Reply::OK);
     ASSERT_TRUE(within(1min, [&] { return manifest("s").extents_size() == 2; }));
     for_spare_nodes([](wire::Steer& s, const Node& node) { s.set_undrain(node.name()); });
     steer([](wire::Steer& s) { s.set_paused(false); });

@@ -58,7 +58,8 @@ TEST(Survey, SaysNoWhileAClockIsFarFromTheOthers) {
   EXPECT_TRUE(repair::is_safe(if_one_is_ahead_by(30)));
   EXPECT_FALSE(repair::is_safe(if_one_is_ahead_by(-7200)));
   EXPECT_FALSE(repair::is_safe(if_one_is_ahead_by(7200)));
-  EXPECT_EQ(if_one_is_ahead_by(7200).nodes_with_wrong_clocks_size(), 1);
+  EXPECT_EQ(
+      repair::nodes_objected_to(wire::Objection::WRONG_CLOCK, if_one_is_ahead_by(7200)).size(), 1);
 }
 
 TEST(Survey, SaysNoWhileTheMembersHaveDifferentTokenKeys) {
@@ -67,9 +68,21 @@ TEST(Survey, SaysNoWhileTheMembersHaveDifferentTokenKeys) {
                   [=](int i, wire::Safety& part) { part.set_token_keys(i % 3 == 0 ? keys : 7); });
   };
   EXPECT_TRUE(repair::is_safe(if_one_has(7)));
-  EXPECT_TRUE(repair::is_safe(if_one_has(0)));  // An older release does not say.
+  EXPECT_TRUE(repair::is_safe(if_one_has(0)));  // A node without keys.
   EXPECT_FALSE(repair::is_safe(if_one_has(9)));
-  EXPECT_EQ(if_one_has(9).nodes_with_other_keys_size(), 1);
+  EXPECT_EQ(repair::nodes_objected_to(wire::Objection::OTHER_KEYS, if_one_has(9)).size(), 1);
+}
+
+TEST(Survey, SaysNoAndWhyForEveryKindOfObjection) {
+  const auto* kinds = wire::Objection::Kind_descriptor();
+  for (int kind = 0; kind < kinds->value_count(); ++kind) {
+    const wire::Safety sum = survey(3, 1ms, [=](int, wire::Safety& part) {
+      const auto own = static_cast<wire::Objection::Kind>(kinds->value(kind)->number());
+      part.add_objections()->set_kind(own);
+    });
+    EXPECT_FALSE(repair::is_safe(sum));
+    EXPECT_NE(repair::why_not_safe(sum, /*with_names=*/true), "") << kinds->value(kind)->name();
+  }
 }
 
 TEST(Survey, CountsASessionOnceHoweverManyMembersObjectToIt) {

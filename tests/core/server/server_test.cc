@@ -216,6 +216,8 @@ TEST_F(ServerTest, AnArenaFromAnEarlierCleanStopHasNoVote) {
     cleanly ? stop() : crash();
     first().arena = at_the_stop;
     start();
+    EXPECT_NE(vote(), Reply::OK);
+    ASSERT_TRUE(world_.run_until([&] { return first().server->has_registered(); }));
     EXPECT_EQ(vote(), Reply::WRONG_INCARNATION);
   }
 }
@@ -418,6 +420,7 @@ TEST_F(ServerTest, ANewNodeWithAMistypedIdJoinsOnceThatIsMended) {
   reboot();
   first().disk = {};
   first().identity.node = NodeId{5};
+  first().identity.may_replace = true;
   first().identity.cluster_id = ClusterId{7};
   launch(first());
   world_.run_for(1min);

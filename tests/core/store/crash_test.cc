@@ -99,6 +99,7 @@ class Crash : public testing::Test {
     EXPECT_EQ(contents_of(store), found);
     while (!store.holdings().empty()) store.erase(store.holdings().begin()->first);
     EXPECT_EQ(store.memory_use().header_bytes() + store.memory_use().fragment_bytes(), 0);
+    EXPECT_EQ(store.memory_use().headers(), 0);
     return found;
   }
 

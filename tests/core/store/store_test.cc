@@ -340,6 +340,24 @@ TEST(Store, SpendsLittleOnHeadersAndIndexes) {
   }
 }
 
+TEST(Store, ItsSumsOfHeadersAndIndexesFollowEveryChangeAndOutliveARestart) {
+  StoreRig rig(1 * kMiB);
+  const uint64_t index_when_empty = rig.store->memory_use().index_bytes();
+  for (const bool restarts : {false, true}) {
+    ASSERT_TRUE(rig.store->adopt(kKey, state_of("s")));
+    for (uint32_t number = 0; number < 9; ++number) ASSERT_TRUE(put(*rig.store, kKey, number, 64));
+    ASSERT_TRUE(rig.store->set_vote(kKey, promise_of(7)));
+    rig.store->erase_record(kKey, record(1));
+    rig.store->erase_records(kKey, {record(1), record(3), record(4)});
+    if (restarts) rig.restart();
+    EXPECT_EQ(rig.store->memory_use().headers(), 6);
+    EXPECT_GT(rig.store->memory_use().index_bytes(), index_when_empty);
+    rig.store->erase(kKey);
+    EXPECT_EQ(rig.store->memory_use().headers(), 0);
+    EXPECT_EQ(rig.store->memory_use().index_bytes(), index_when_empty);
+  }
+}
+
 TEST(Store, StaysNearlyFullWhileFragmentsOfMixedSizesComeAndGo) {
   Rig rig(64 * kMiB);
   Random random(1);

@@ -157,10 +157,11 @@ class GuardTest : public testing::Test {
   uint32_t records_ = 0;
 };
 
-const Kinds kOwnersKinds = {"ping", "promise", "accept",        "peek",    "put",      "get",
-                            "list", "release", "lookup",        "prepare", "create",   "seal",
-                            "drop", "remove",  "list_sessions", "hold",    "copy_ttl", "protect",
-                            "end",  "publish", "sum_usage",     "batch"};
+const Kinds kOwnersKinds = {
+    "ping",          "promise", "accept",   "peek",    "put",           "get",          "list",
+    "release",       "lookup",  "prepare",  "create",  "seal",          "drop",         "remove",
+    "list_sessions", "hold",    "copy_ttl", "protect", "end",           "publish",      "sum_usage",
+    "find_owned",    "batch",   "wait",     "observe", "take_snapshot", "drop_snapshot"};
 
 TEST_F(GuardTest, LetsNothingInWithoutAGoodToken) {
   TokenKeys others;
@@ -184,6 +185,77 @@ TEST_F(GuardTest, LetsATenantAtItsOwnSessionsAndNothingElse) {
   EXPECT_EQ(alice->receive_buffer_for(put_request(kBobsExtent, 0, 100), 100).size(), 0);
 }
 
+TEST_F(GuardTest, LetsANarrowedTokenAtOnlyTheNamesWithItsPrefixes) {
+  hold(3, "alice/other");
+  const auto narrowed = as({.tenant = "alice", .prefixes = {"x", "s", "other~"}});
+  EXPECT_THAT(kinds_let_in(*narrowed, "alice/s", kAlicesExtent),
+              UnorderedElementsAreArray(kOwnersKinds));
+  EXPECT_EQ(kinds_let_in(*narrowed, "alice/t", 3), Kinds{"ping"});
+  EXPECT_EQ(kinds_let_in(*narrowed, "bob/s", kBobsExtent), Kinds{"ping"});
+  Request draft;
+  draft.mutable_publish()->set_session("alice/other~id~0000000000000001");
+  EXPECT_EQ(ask(*narrowed, draft).status(), Reply::DENIED);
+}
+
+TEST_F(GuardTest, LetsAReadOnlyTokenOnlyRead) {
+  const auto reader = as({.tenant = "alice", .is_read_only = true});
+  EXPECT_THAT(kinds_let_in(*reader, "alice/s", kAlicesExtent),
+              testing::UnorderedElementsAre("ping", "peek", "get", "list", "lookup", "hold", "wait",
+                                            "observe", "list_sessions", "sum_usage", "find_owned"));
+  EXPECT_EQ(reader->receive_buffer_for(put_request(kAlicesExtent, 0, 100), 100).size(), 0);
+  Request touch;
+  aim(*touch.mutable_peek(), "", kAlicesExtent);
+  touch.mutable_peek()->set_touch(true);
+  EXPECT_EQ(ask(*reader, touch).status(), Reply::DENIED);
+}
+
+TEST_F(GuardTest, LetsNoReadOnlyTokenStopAnOwnersPutsOrReleases) {
+  wire::StoredHolding voter;
+  voter.set_session("alice/s");
+  voter.set_incarnation(1);
+  ASSERT_TRUE(store_->adopt({ExtentId{3}, 0}, voter));
+  const auto reader = as({.tenant = "alice", .is_read_only = true});
+  Request request;
+  aim(*request.mutable_get(), "", 3);
+  request.mutable_get()->set_for_verdict(true);
+  request.mutable_get()->set_number(100);
+  EXPECT_EQ(ask(*reader, request).status(), Reply::UNAVAILABLE);
+  EXPECT_THAT(inside_.seen, IsEmpty());
+  aim(*request.mutable_list(), "", 3);
+  request.mutable_list()->set_recoveries(100);
+  EXPECT_EQ(ask(*reader, request).status(), Reply::OK);
+  EXPECT_EQ(store_->find({ExtentId{3}, 0})->state.parse_vote().recoveries(), 0U);
+}
+
+TEST_F(GuardTest, RenewsATokenOnlyWithAGoodOneOfTheSameTenant) {
+  const auto alice = as({"alice"});
+  const auto renew = [&](const std::string& token) {
+    Request request;
+    request.mutable_hello()->set_token(token);
+    return ask(*alice, request).status();
+  };
+  for (const std::string& token : {std::string("junk"), *keys_.issue({"bob"}), *keys_.issue({}),
+                                   *keys_.issue({.tenant = "alice", .expiry_unix_s = 1})}) {
+    EXPECT_EQ(renew(token), Reply::DENIED);
+    EXPECT_EQ(put(*alice, kAlicesExtent, 100), Reply::OK);
+  }
+  EXPECT_EQ(renew(*keys_.issue({.tenant = "alice", .is_read_only = true})), Reply::OK);
+  EXPECT_EQ(put(*alice, kAlicesExtent, 100), Reply::DENIED);
+}
+
+TEST_F(GuardTest, TakesARenewedTokenOnceItsKeyHasCome) {
+  const auto alice = as({"alice"});
+  ASSERT_TRUE(keys_.add_key());
+  Request renewal;
+  renewal.mutable_hello()->set_token(*keys_.issue({.tenant = "alice", .is_read_only = true}));
+  EXPECT_EQ(ask(*alice, renewal).status(), Reply::DENIED);
+  publish_keys();
+  EXPECT_EQ(put(*alice, kAlicesExtent, 100), Reply::DENIED);
+  keys_.retire_all_but_newest();
+  publish_keys();
+  EXPECT_EQ(ping(*alice), Reply::OK);
+}
+
 TEST_F(GuardTest, LetsTheNodeTellATenantThatItDoesNotKnowARequest) {
   EXPECT_EQ(ask(*with_token(""), Request()).status(), Reply::DENIED);
   EXPECT_THAT(inside_.seen, IsEmpty());
@@ -193,8 +265,9 @@ TEST_F(GuardTest, LetsTheNodeTellATenantThatItDoesNotKnowARequest) {
 
 TEST_F(GuardTest, LetsNoTokenDoWhatOnlyNodesDo) {
   Kinds expected = kOwnersKinds;
-  expected.insert(expected.end(), {"node_status", "list_members", "steer", "ok_to_stop",
-                                   "accept_rollback", "read_members", "list_holdings", "retrace"});
+  expected.insert(expected.end(),
+                  {"node_status", "list_members", "steer", "ok_to_stop", "accept_rollback",
+                   "read_members", "list_holdings", "retrace", "load"});
   EXPECT_THAT(kinds_let_in(*as({}), "bob/s", kBobsExtent), UnorderedElementsAreArray(expected));
 
   Request list;

@@ -1,70 +1,13 @@
-// Handshakes in memory, where a test can change or repeat what is sent.
+// What holds for lean handshakes and for OpenSSL's alike.
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "io/crypto/certificates.h"
-#include "io/crypto/tls_handshake.h"
-#include "tests/io/access/folder.h"
+#include "io/crypto/shared_key.h"
+#include "tests/io/access/handshake_ends.h"
 
 namespace shardkeep {
 namespace {
-
-using Sent = std::vector<std::byte>;
-
-struct Certificates : TemporaryFolder {
-  Certificates() { EXPECT_TRUE(make_certificates(path, {})); }
-  void copy(const Certificates& from, const char* file, const char* as = nullptr) const {
-    copy_file(from.path / file, path / (as != nullptr ? as : file),
-              std::filesystem::copy_options::overwrite_existing);
-  }
-  std::shared_ptr<Tls> node() const { return *Tls::for_node(path); }
-};
-
-struct End {
-  End(std::shared_ptr<Tls> given, TlsSide side)
-      : tls(std::move(given)), handshake(*tls, side, sent) {
-    hear({});
-  }
-  void hear(Sent bytes) {
-    if (keys || has_failed) return;
-    ByteSpan input = bytes;
-    auto outcome = handshake.advance(input);
-    has_failed = !outcome;
-    if (outcome) keys = *std::move(outcome);
-  }
-  Sent speak() { return std::exchange(sent, {}); }
-
-  std::shared_ptr<Tls> tls;
-  Sent sent;
-  TlsHandshake handshake;
-  std::optional<TlsHandshake::Outcome> keys;
-  bool has_failed = false;
-};
-
-struct Pair {
-  Pair(std::shared_ptr<Tls> calling, std::shared_ptr<Tls> serving)
-      : caller(std::move(calling), TlsSide::kCaller),
-        server(std::move(serving), TlsSide::kServer) {}
-
-  // Passes one byte at a time, and flips the one with that number. Returns how many there were.
-  size_t talk(std::optional<size_t> flipped = {}) {
-    size_t bytes = 0;
-    for (End *from = &caller, *to = &server; !from->sent.empty(); std::swap(from, to)) {
-      for (const std::byte byte : from->speak()) to->hear({bytes++ == flipped ? ~byte : byte});
-    }
-    return bytes;
-  }
-  // How the server came to trust the caller.
-  std::string proof() {
-    talk();
-    if (!caller.keys || !server.keys || !server.keys->peer_is_authenticated) return "none";
-    return server.keys->was_abbreviated ? "shared key" : "certificate";
-  }
-
-  End caller;
-  End server;
-};
 
 SharedKey key_offered_by(Tls& tls) {
   const TlsSession session = tls.start_calling(kNodeName);
@@ -116,8 +59,9 @@ ByteSpan extension_in(Sent& hello, uint16_t type) {
   return {};
 }
 
-class Handshakes : public testing::Test {
+class Handshakes : public testing::TestWithParam<const char*> {
  protected:
+  const ChosenHandshakes chosen_{GetParam()};
   const OpenSslUse use_;
   Certificates ours_;
   Certificates theirs_;
@@ -125,14 +69,14 @@ class Handshakes : public testing::Test {
   std::shared_ptr<Tls> client_ = *Tls::for_client(ours_.path);
 };
 
-TEST_F(Handshakes, NodesNeedCertificatesOnlyIfTheirKeysDiffer) {
+TEST_P(Handshakes, NodesNeedCertificatesOnlyIfTheirKeysDiffer) {
   EXPECT_EQ(Pair(ours_.node(), node_).proof(), "shared key");
   for (const char* file : {"ca.pem", "ca.key"}) theirs_.copy(ours_, file);
   ASSERT_TRUE(make_certificates(theirs_.path, {}));
   EXPECT_EQ(Pair(theirs_.node(), node_).proof(), "certificate");
 }
 
-TEST_F(Handshakes, TheSharedKeyStandsInOnlyForACertificateThatWouldPass) {
+TEST_P(Handshakes, TheSharedKeyStandsInOnlyForACertificateThatWouldPass) {
   const Certificates distrustful;
   for (const char* file : {"node.pem", "node.key"}) distrustful.copy(ours_, file);
   EXPECT_EQ(Pair(node_, distrustful.node()).proof(), "none");
@@ -146,7 +90,7 @@ TEST_F(Handshakes, TheSharedKeyStandsInOnlyForACertificateThatWouldPass) {
   EXPECT_EQ(Pair(ours_.node(), ours_.node()).proof(), "none");
 }
 
-TEST_F(Handshakes, ATicketProvesNothingAboutTheCaller) {
+TEST_P(Handshakes, ATicketProvesNothingAboutTheCaller) {
   Pair(client_, node_).talk();
   Pair second(client_, ours_.node());
   EXPECT_EQ(second.proof(), "none");
@@ -163,20 +107,20 @@ TEST_F(Handshakes, ATicketProvesNothingAboutTheCaller) {
   EXPECT_TRUE(is_refused(ticket));
 }
 
-TEST_F(Handshakes, ATicketEarnsNoOther) {
+TEST_P(Handshakes, ATicketEarnsNoOther) {
   Pair(client_, node_).talk();
   const SharedKey ticket = key_offered_by(*client_);
   Pair(client_, node_).talk();
   EXPECT_EQ(key_offered_by(*client_).secret.bytes, ticket.secret.bytes);
 }
 
-TEST_F(Handshakes, NoTwoClientsShareATicket) {
+TEST_P(Handshakes, NoTwoClientsShareATicket) {
   const std::shared_ptr<Tls> other = *Tls::for_client(ours_.path);
   for (const auto& client : {client_, other}) Pair(client, node_).talk();
   EXPECT_NE(key_offered_by(*client_).secret.bytes, key_offered_by(*other).secret.bytes);
 }
 
-TEST_F(Handshakes, NoTicketIsKeptFromAServerThatIsNotTrusted) {
+TEST_P(Handshakes, NoTicketIsKeptFromAServerThatIsNotTrusted) {
   Pair pair(client_, theirs_.node());
   pair.talk();
   EXPECT_TRUE(pair.caller.has_failed);
@@ -184,14 +128,14 @@ TEST_F(Handshakes, NoTicketIsKeptFromAServerThatIsNotTrusted) {
 }
 
 // Only the version in front of each hello may change, which the standard says to ignore.
-TEST_F(Handshakes, NoShortOneOutlivesAChangeOfAnyByte) {
+TEST_P(Handshakes, NoShortOneOutlivesAChangeOfAnyByte) {
   constexpr size_t kCallersFinishedBytes = kRecordOverheadBytes + 4 + SHA256_DIGEST_LENGTH;
   const size_t hello_bytes = End(node_, TlsSide::kCaller).sent.size();
   const size_t bytes = Pair(node_, node_).talk();
   for (size_t flipped = 0; flipped < bytes; ++flipped) {
     const size_t in_flight = flipped < hello_bytes ? flipped : flipped - hello_bytes;
     if (in_flight == 1 || in_flight == 2) continue;
-    Pair pair(node_, node_);
+    Pair pair(ours_.node(), node_);  // One that has failed would leave the next to OpenSSL.
     pair.talk(flipped);
     const auto is_short = [](const End& end) { return end.keys && end.keys->was_abbreviated; };
     EXPECT_FALSE(is_short(pair.server)) << flipped;
@@ -199,7 +143,7 @@ TEST_F(Handshakes, NoShortOneOutlivesAChangeOfAnyByte) {
   }
 }
 
-TEST_F(Handshakes, NeitherEndOfAShortOneCanBeReplayed) {
+TEST_P(Handshakes, NeitherEndOfAShortOneCanBeReplayed) {
   Pair first(node_, node_);
   const Sent hello = first.caller.speak();
   first.server.hear(hello);
@@ -215,7 +159,7 @@ TEST_F(Handshakes, NeitherEndOfAShortOneCanBeReplayed) {
   EXPECT_TRUE(second.caller.has_failed);
 }
 
-TEST_F(Handshakes, EachShortOneExchangesFreshKeys) {
+TEST_P(Handshakes, EachShortOneExchangesFreshKeys) {
   Pair(client_, node_).talk();
   std::set<Sent> shares;
   for (const auto& caller : {client_, client_, node_, node_}) {
@@ -231,12 +175,14 @@ TEST_F(Handshakes, EachShortOneExchangesFreshKeys) {
   }
 }
 
-TEST_F(Handshakes, AShareThatFixesTheSecretIsRefused) {
+TEST_P(Handshakes, AShareThatFixesTheSecretIsRefused) {
   Pair pair(client_, node_);
   std::ranges::fill(extension_in(pair.caller.sent, TLSEXT_TYPE_key_share).last(32), std::byte{0});
   pair.server.hear(pair.caller.speak());
   EXPECT_TRUE(pair.server.has_failed);
 }
+
+INSTANTIATE_TEST_SUITE_P(, Handshakes, testing::Values("lean", "openssl"));
 
 }  // namespace
 }  // namespace shardkeep

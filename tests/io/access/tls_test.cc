@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "io/crypto/certificates.h"
+#include "io/crypto/handshake.h"
 #include "io/crypto/records.h"
 #include "io/net/limits.h"
 #include "io/net/rpc_server.h"
@@ -164,6 +165,27 @@ TEST_F(TlsTest, AClientVerifiesOneNodeAndNeedsNoCertificateFromThoseWithTheSameK
   serve_as(ours_);
   EXPECT_EQ(ask_with(client).status(), Reply::OK);
   EXPECT_EQ(count("net.full_handshakes"), 2);
+}
+
+TEST_F(TlsTest, ANodeWithAKeyOfItsOwnDialsAgainOnceAndItsCallsNoticeNothing) {
+  for (const char* file : {"ca.pem", "ca.key"}) theirs_.take(file, ours_.path / file);
+  ASSERT_TRUE(make_certificates(theirs_.path, {}));
+  EventLoop caller({*Tls::for_node(theirs_.path)});
+  const auto sent = pattern(100 * kKiB);
+  std::vector<std::byte> echoed(sent.size());
+  for (int connections = 1; connections <= 2; ++connections) {
+    std::optional<Reply> reply;
+    const Address server = at_port(secured_->port());
+    const Pending call = caller.transport().call(server, numbered(connections), {sent, echoed},
+                                                 [&](Reply& got) { reply = got; });
+    run_until([&] { return caller.io().restart(), caller.io().poll(), reply.has_value(); });
+    EXPECT_EQ(reply.value().status(), Reply::OK);
+    EXPECT_TRUE(sent == echoed);
+    EXPECT_EQ(caller.runtime().counters.values().at("net.dials"), 1 + connections);
+    caller.transport().reconnect(server);
+  }
+  EXPECT_THAT(authenticator_.echo.seen, testing::ElementsAre(0, 1, 0, 2));
+  EXPECT_THAT(authenticator_.callers, testing::Each(testing::Pair(true, "")));
 }
 
 TEST_F(TlsTest, ATicketEndsWithTheTrustInItsAuthority) {
@@ -383,6 +405,40 @@ TEST_F(TlsTest, AFrozenFirstNodeHoldsUpNoOtherConnection) {
   const Pending second = caller.transport().call(at_port(secured_->port()), numbered(2), {}, note);
   run_until([&] { return poll_caller(), !statuses.empty(); });
   EXPECT_THAT(statuses, testing::ElementsAre(Reply::OK));
+}
+
+TEST_F(TlsTest, ARequestPassesTheHandshakesThatWait) {
+  EventLoop caller(client_of(ours_));
+  const auto send = [&](uint32_t number) {
+    Pending call =
+        caller.transport().call(at_port(secured_->port()), numbered(number), {}, [](Reply&) {});
+    caller.io().poll();
+    run_until([&] {
+      caller.io().restart();
+      caller.io().poll();
+      return std::ranges::count(authenticator_.echo.seen, number) > 0;
+    });
+  };
+  std::array<PlainSocket, 40> newcomers;
+  for (const PlainSocket& newcomer : newcomers) newcomer.connect_to(secured_->port());
+  send(1);
+
+  std::vector<std::byte> hello;
+  Handshake::begin(**Tls::for_client(ours_.path), TlsSide::kCaller, hello);
+  for (const PlainSocket& newcomer : newcomers)
+    newcomer.offer({reinterpret_cast<const char*>(hello.data()), hello.size()});
+  send(2);
+  EXPECT_FALSE(std::ranges::all_of(newcomers, &PlainSocket::readable));
+  run_until([&] { return std::ranges::all_of(newcomers, &PlainSocket::readable); });
+}
+
+TEST_F(TlsTest, AHandshakeGoesAheadIfItsTurnNeverComes) {
+  Pending older;
+  std::function<void()> go_first = [&] {
+    older = loop.scheduler().push({Rank::Level::kResume, Time{}}, go_first);
+  };
+  go_first();
+  EXPECT_EQ(ask_with(client_of(ours_), numbered(1, wire::CONTROL)).status(), Reply::OK);
 }
 
 TEST_F(TlsTest, ServesACallerThatHasOnlyNistCurves) {

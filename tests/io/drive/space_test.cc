@@ -1,14 +1,27 @@
 // A real drive stays within a file system of just its size. One that does not ends the process.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
+#include <thread>
 
 #include "coding/checksum.h"
 #include "core/disk/disk_store.h"
 #include "io/drive/drive.h"
+
+static std::atomic<bool> are_logs_deleted_late = false;
+
+// RocksDB calls this in place of the C library's. It plays a thread that waits for a core.
+extern "C" [[gnu::visibility("default")]] int unlink(const char* name) noexcept {
+  if (are_logs_deleted_late && std::string_view(name).ends_with(".log"))
+    std::this_thread::sleep_for(std::chrono::milliseconds(150));
+  return unlinkat(AT_FDCWD, name, 0);
+}
 
 namespace shardkeep {
 namespace {
@@ -93,13 +106,18 @@ TEST_P(DriveSpaceWith, LastsWhenOneCommitChangesEveryRecord) {
   }
 }
 
-TEST_F(DriveSpace, LastsWhenCommitsComeFasterThanCompaction) {
+class DriveSpaceWithLateDeletions : public DriveSpace, public testing::WithParamInterface<bool> {
+  void TearDown() override { are_logs_deleted_late = false; }
+};
+
+TEST_P(DriveSpaceWithLateDeletions, LastsWhenCommitsComeFasterThanCompaction) {
   wire::StoredHolding state;
   state.set_session(std::string(1000, 's'));
   uint64_t holdings = 0;
   while (store_->adopt({ExtentId{holdings + 1}, 0}, state)) {
     if (++holdings % 100 == 0) store_->flush();
   }
+  are_logs_deleted_late = GetParam();
   wire::Vote vote;
   while (vote.promised() < 20) {
     vote.set_promised(vote.promised() + 1);
@@ -110,6 +128,8 @@ TEST_F(DriveSpace, LastsWhenCommitsComeFasterThanCompaction) {
   start();
   EXPECT_TRUE(store_->find({ExtentId{holdings}, 0})->state.is_its_vote(vote));
 }
+
+INSTANTIATE_TEST_SUITE_P(, DriveSpaceWithLateDeletions, testing::Bool());
 
 INSTANTIATE_TEST_SUITE_P(, DriveSpaceWith,
                          testing::Values(Entries{200, 1}, Entries{0, 1}, Entries{200, 1900},

@@ -1,6 +1,9 @@
 // What kv.h promises, asked of the real etcd and of the simulator's fake alike.
 #include <gtest/gtest.h>
 
+#include "io/etcd/api.pb.h"
+#include "io/etcd/etcd.h"
+#include "io/etcd/grpc_client.h"
 #include "sim/etcd/etcd.h"
 #include "tests/rig/real_etcd.h"
 
@@ -56,6 +59,46 @@ struct KvContract : testing::Test {
 
 using Stores = testing::Types<Real, Fake>;
 TYPED_TEST_SUITE(KvContract, Stores);
+
+TEST(RealEtcd, SaysHowManyBytesItUses) {
+  Real real;
+  const auto size = [&] {
+    return *real.await<uint64_t>([&](auto done) { return real.kv->size_in_use(done); });
+  };
+  EXPECT_GT(size(), 0);
+  EXPECT_LT(size(), 500'000);
+  const KvTxn large{.writes = {{"a", std::string(1'000'000, 'x')}}};
+  ASSERT_TRUE(real.await<KvReply>([&](auto done) { return real.kv->txn(large, done); }));
+  real.etcd.run_until([&] { return size() > 1'000'000; }, 30s);
+  EXPECT_GT(size(), 1'000'000);
+}
+
+TEST(RealEtcd, IsSparedTheLogForASureReadOnlyIfItsReleaseHasMendedItsStaleReads) {
+  for (const char* version : {"3.6.9", "3.6.17", "3.7.0", "3.10.1", "4.0.0"})
+    EXPECT_TRUE(has_mended_its_stale_reads(version)) << version;
+  for (const char* version : {"3.4.23", "3.5.27", "3.6.8", "3.7.0-alpha.0", "3.7", "", "v9.9.9"})
+    EXPECT_FALSE(has_mended_its_stale_reads(version)) << version;
+
+  Real real;
+  const KvTxn read{.conditions = {{"proof", Is::kBelow, 0}},
+                   .writes = {{"proof", std::nullopt}},
+                   .reads = {{"a"}},
+                   .is_only_a_read = true};
+  const auto skips = [&] {
+    return real.await<KvReply>([&](auto done) { return real.kv->txn(read, done); })
+        ->has_skipped_the_log;
+  };
+  EXPECT_FALSE(skips());  // It has yet to say which release it is.
+  const HostPort address = *parse_etcd_endpoint(real.etcd.endpoint(0));
+  GrpcClient grpc(real.etcd.loop().io(), {address.host, std::to_string(address.port)});
+  etcd::StatusResponse status;
+  ASSERT_TRUE(status.ParseFromString(*real.await<std::string>(
+      [&](auto done) { return grpc.call("/etcdserverpb.Maintenance/Status", "", done); })));
+  ASSERT_TRUE(status.version().starts_with("3.")) << status.version();
+  const bool is_mended = has_mended_its_stale_reads(status.version());
+  real.etcd.run_until([&] { return skips() == is_mended; }, 30s);
+  for (int i = 0; i < 20; ++i) EXPECT_EQ(skips(), is_mended);
+}
 
 TYPED_TEST(KvContract, EachTransactionThatChangesSomethingIsOneRevision) {
   const KvReply empty = this->run({.reads = {{"a"}}});

@@ -14,7 +14,7 @@ class Gate : public testing::Test {
  protected:
   Gate() {
     for (int i = 0; i < 6; ++i) {
-      places_.push_back(gate_.enter(0s, [this, i] { begun_.push_back(i); }));
+      places_.push_back(gate_.enter(0s, 0s, [this, i] { begun_.push_back(i); }));
     }
     world_.run_for(kFirstWaitForTicket / 4);
   }
@@ -32,6 +32,12 @@ TEST_F(Gate, LetsAllBeginOnceTheFirstHandshakeHasEnded) {
   places_[0] = nullptr;
   world_.run_for(kFirstWaitForTicket / 4);
   EXPECT_THAT(begun_, testing::UnorderedElementsAre(0, 1, 2, 4, 5));
+}
+
+TEST_F(Gate, LetsAConnectionOnALongPathBeginAtOnce) {
+  const Pending far = gate_.enter(40ms, 40ms, [this] { begun_.push_back(6); });
+  world_.run_for(kFirstWaitForTicket / 4);
+  EXPECT_THAT(begun_, ElementsAre(0, 6));
 }
 
 TEST_F(Gate, LetsOneAfterAnotherBeginWhileNoHandshakeEnds) {

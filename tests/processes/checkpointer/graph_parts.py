@@ -2,28 +2,15 @@
 
 import operator
 import uuid
-from dataclasses import dataclass
 from typing import Annotated, TypedDict
 
-import pytest
-import shardkeep
 from langgraph.checkpoint.base import BaseCheckpointSaver
 from langgraph.graph import START, StateGraph
-from langgraph.types import Command, interrupt
+from langgraph.types import interrupt
 
 
 class State(TypedDict):
     log: Annotated[list, operator.add]
-
-
-@dataclass
-class Approve:
-    order: int
-
-
-@dataclass
-class Reject:
-    order: int
 
 
 def new_thread():
@@ -51,14 +38,6 @@ def routed(route, **nodes):
 
 def asked(result):
     return [it.value for it in result.get("__interrupt__", ())]
-
-
-def asked_instead(graph, answer, thread):
-    """The answer is refused however often it is sent, until the question has been shown."""
-    for _ in range(2):
-        with pytest.raises(shardkeep.Unavailable, match="the answer was not taken"):
-            graph.invoke(Command(resume=answer), thread)
-    return asked(graph.invoke(None, thread))
 
 
 class Wrapper(BaseCheckpointSaver):

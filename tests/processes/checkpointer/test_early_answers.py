@@ -120,3 +120,20 @@ def test_an_update_may_follow_an_interrupt_that_is_shown_but_not_stored(cluster)
         graph.update_state(config, {"log": ["updated"]})
         is_updated.set()
     assert graph.get_state(config).values == {"log": ["updated"]}
+
+
+@pytest.mark.parametrize("first", [Command(goto="a"), Command(resume="too late")], ids=str)
+def test_no_run_waits_for_the_checkpoint_that_a_new_threads_command_writes_on(cluster, first):
+    """LangGraph never stores that one, so the wait would last for the client's whole timeout."""
+    kept = []  # A run is waited for only while its config is alive.
+    saver, config = (
+        ShardkeepSaver(cluster.connect(timeout=3600)),
+        {"configurable": {"thread_id": 1}},
+    )
+    builder = StateGraph(State).add_node("a", lambda _, config: kept.append(config))
+    graph = builder.add_edge(START, "a").compile(saver)
+    graph.invoke(first, config)
+    following = threading.Thread(target=graph.invoke, args=({"log": []}, config), daemon=True)
+    following.start()
+    following.join(120)
+    assert not following.is_alive() and kept

@@ -3,18 +3,9 @@
 import os
 
 import pytest
-import shardkeep
 from graph_parts import asked, asking, chain, new_thread, routed
-from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from langgraph.types import Command, RetryPolicy, Send
-from shardkeep.langgraph import ShardkeepSaver
-
-
-@pytest.fixture
-def cluster():
-    with shardkeep.LocalCluster(racks=9, memory="32MiB") as cluster:
-        yield cluster
 
 
 class Cipher:
@@ -27,12 +18,9 @@ class Cipher:
         return ciphertext[16:]
 
 
-@pytest.fixture(params=["encrypted", "control-plain", "control-in-memory"])
-def saver(request, cluster):
-    serde = None if "plain" in request.param else EncryptedSerializer(Cipher())
-    if "memory" in request.param:
-        return InMemorySaver(serde=serde)
-    return ShardkeepSaver(cluster.connect(), serde=serde)
+@pytest.fixture
+def saver(new_saver):
+    return new_saver(serde=EncryptedSerializer(Cipher()))
 
 
 def test_a_send_is_answered_after_an_update(saver):

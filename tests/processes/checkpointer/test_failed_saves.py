@@ -51,11 +51,17 @@ def test_a_run_raises_however_the_subgraph_ends_whose_save_has_failed(
     def last(_):
         return interrupt("?") if end == "question" else Command(graph=Command.PARENT, goto="reply")
 
-    agent = chain(Inner, write=lambda _: {channel: bytes(TOO_LARGE)}, last=last)
+    drafts = []
+    agent = chain(Inner, write=lambda _: drafts.append(1) or {channel: bytes(TOO_LARGE)}, last=last)
     agent = agent.compile(True, interrupt_before=["last"] * (end == "breakpoint"))
     graph = chain(agent=agent, reply=lambda _: None).compile(InTheWorstOrder(client))
+    thread = new_thread()
     with pytest.raises((shardkeep.Full, shardkeep.Unavailable), match="is full"):
-        asyncio.run(graph.ainvoke({"log": []}, new_thread(), durability=durability))
+        asyncio.run(graph.ainvoke({"log": []}, thread, durability=durability))
+        if (end, durability) == ("breakpoint", "async"):  # LangGraph drops the error there.
+            graph.invoke(None, thread)
+    assert len(drafts) == 1
+    assert chain(other=lambda _: None).compile(graph.checkpointer).invoke({"log": []}, thread)
 
 
 def test_a_run_whose_only_checkpoint_is_refused_leaves_no_writes(client):

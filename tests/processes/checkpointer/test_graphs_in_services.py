@@ -158,7 +158,8 @@ def test_a_stream_that_is_closed_during_the_next_run_does_not_fence_it(client, d
 
 
 def test_of_two_requests_at_once_the_first_to_store_wins(client):
-    """Were it the later one, two requests that retry could fence each other for ever."""
+    """Were it the later one, two requests that retry could fence each other for ever. The first
+    gives way only for the client's timeout."""
 
     async def main():
         has_begun = {word: asyncio.Event() for word in ("q1", "q2")}

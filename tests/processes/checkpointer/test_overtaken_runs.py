@@ -173,7 +173,7 @@ def test_an_overtaken_run_does_not_take_back_later_answers(worker, thread, one_s
 @pytest.mark.parametrize("state", [Deltas, State], ids=["deltas", "control"])
 def test_the_writes_of_the_run_that_wins_are_kept(worker, thread, state):
     """Both tasks have one id, and the first writes count. So the loser's replace the winner's."""
-    winner_began, winner_ended = threading.Event(), threading.Event()
+    loser_began, winner_began, winner_ended = (threading.Event() for _ in range(3))
 
     def graph(think, beside):
         builder = StateGraph(state).add_node("think", think).add_node("beside", beside)
@@ -181,8 +181,8 @@ def test_the_writes_of_the_run_that_wins_are_kept(worker, thread, state):
         return builder.compile(checkpointer=worker(), interrupt_before=["think"])
 
     loser = graph(
-        lambda _: winner_began.wait(10) and {"log": ["loser"]},
-        lambda _: winner_ended.wait(10) and None,
+        lambda _: loser_began.set() or winner_began.wait(120) and {"log": ["loser"]},
+        lambda _: winner_ended.wait(120) and None,
     )
     winner = graph(
         lambda _: winner_began.set() or time.sleep(0.5) or {"log": ["winner"]}, lambda _: None
@@ -190,7 +190,7 @@ def test_the_writes_of_the_run_that_wins_are_kept(worker, thread, state):
     winner.invoke({"log": []}, thread)
     with ThreadPoolExecutor() as elsewhere:
         lost = elsewhere.submit(loser.invoke, None, thread, durability="sync")
-        time.sleep(0.5)
+        assert loser_began.wait(120)
         try:
             returned = winner.invoke(None, thread, durability="sync")
         except shardkeep.Fenced:

@@ -1,19 +1,9 @@
-"""A bare answer finds its question under a new id, and takes no other for it."""
-
-import threading
+"""A bare answer finds its question under a new id, as with PostgresSaver."""
 
 import pytest
-import shardkeep
-from graph_parts import State, asked, asked_instead, asking, chain, id_of, new_thread, routed
+from graph_parts import State, asked, asking, chain, id_of, new_thread, routed
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, RetryPolicy, Send, interrupt
-from shardkeep.langgraph import ShardkeepSaver
-
-
-@pytest.fixture
-def saver():
-    with shardkeep.LocalCluster(racks=9, memory="32MiB") as cluster:
-        yield ShardkeepSaver(cluster.connect())
 
 
 @pytest.mark.parametrize("case", ["retried", "control"])
@@ -71,78 +61,6 @@ def test_the_first_question_behind_a_breakpoint_gets_it(saver, case):
     assert graph.invoke(Command(resume="A"), thread) == {"log": ["a=A"]}
 
 
-@pytest.mark.parametrize("case", ["subgraph", "control"])
-def test_a_bare_answer_does_not_follow_an_update_to_another_node(saver, case):
-    builder = routed(
-        lambda it: "pay" if it["log"] else "look", look=asking("look?"), pay=asking("pay?")
-    )
-    if case == "subgraph":
-        builder = chain(first=lambda _: None, agent=builder.compile())
-    graph, thread = builder.compile(saver), new_thread()
-    assert asked(graph.invoke({"log": []}, thread)) == ["look?"]
-    graph.update_state(thread, {"log": ["edit"]})
-    assert asked_instead(graph, "yes", thread) == ["pay?"]
-
-
-@pytest.mark.parametrize("case", ["update", "control"])
-def test_a_bare_answer_does_not_go_to_another_send_of_the_same_node(saver, case):
-    """One Send for each tool call, as in LangGraph's agents. The update adds a call."""
-    builder = routed(
-        lambda it: [Send("tool", call) for call in reversed(it["log"])],
-        tool=lambda call: asking(call)(None),
-    )
-    graph, thread = builder.compile(saver), new_thread() | {"max_concurrency": 1}
-    assert asked(graph.invoke({"log": ["look?"]}, thread)) == ["look?"]
-    graph.update_state(thread, {"log": ["pay?"] * (case == "update")})
-    log = graph.invoke(Command(resume="yes"), thread)["log"]
-    assert "pay?=yes" not in log
-    assert case != "control" or "look?=yes" in log
-
-
-@pytest.mark.parametrize("case", ["unstored subgraph", "control"])
-def test_a_repeated_answer_does_not_go_to_a_subgraph_without_checkpoints(saver, case):
-    failures = [ConnectionError()]
-    pay = chain(pay=asking("pay?")).compile(None if case == "control" else False)
-
-    def order(state):
-        interrupt("look?")
-        if failures:
-            raise failures.pop()
-        return pay.invoke(state)
-
-    graph, thread = chain(order=order).compile(saver), new_thread()
-    graph.invoke({"log": []}, thread)
-    with pytest.raises(ConnectionError):
-        graph.invoke(Command(resume="yes"), thread)
-    result = graph.invoke(Command(resume="yes"), thread)
-    assert asked(result) == ["pay?"], result
-
-
-def test_an_update_knows_of_a_question_that_was_stored_after_its_read(saver):
-    may_store, thread = threading.Event(), new_thread()
-
-    class Late(ShardkeepSaver):
-        def put_writes(self, config, writes, task_id, task_path=""):
-            if "__interrupt__" in dict(writes) and not config["configurable"]["checkpoint_ns"]:
-                assert may_store.wait(120)
-            super().put_writes(config, writes, task_id, task_path)
-
-        def put(self, *arguments):
-            may_store.set()
-            list(stream)
-            return super().put(*arguments)
-
-    builder = chain(inner=chain(ask=asking("a", "b")).compile())
-    graph = builder.compile(saver)
-    streamer, editor = (builder.compile(Late(saver._client)) for _ in range(2))
-    (first,) = graph.invoke({"log": []}, thread)["__interrupt__"]
-    stream = streamer.stream(Command(resume={first.id: "A"}), thread)
-    assert asked(next(stream)) == ["b"]
-    editor.update_state(thread, None, "__copy__")
-    with pytest.raises(shardkeep.Unavailable, match="start again"):
-        graph.invoke(Command(resume="B"), thread)
-
-
 def test_a_subgraph_that_remembers_takes_its_answer_after_an_update_of_its_parent(saver):
     inner = chain(first=asking("a"), second=asking("b")).compile(True)
     graph, thread = chain(first=lambda _: None, inner=inner).compile(saver), new_thread()
@@ -158,3 +76,22 @@ def test_the_last_of_two_parallel_questions_takes_a_bare_answer(saver):
     ids = {it.value: it.id for it in graph.invoke({"log": []}, thread)["__interrupt__"]}
     graph.invoke(Command(resume={ids["a"]: "A"}), thread)
     assert graph.invoke(Command(resume="B"), thread) == {"log": ["a=A", "b=B"]}
+
+
+def test_an_answer_by_id_does_not_go_behind_a_siblings_breakpoint(saver):
+    agent = chain(pay=asking("pay?")).compile(interrupt_before=["pay"])
+    builder = chain(first=lambda _: None, agent=agent)
+    builder.add_node("look", asking("look?")).add_edge("first", "look")
+    graph, thread = builder.compile(saver), new_thread() | {"max_concurrency": 1}
+    (question,) = graph.invoke({"log": []}, thread)["__interrupt__"]
+    assert question.value == "look?"
+    assert asked(graph.invoke(Command(resume={question.id: "yes"}), thread)) == ["pay?"]
+
+
+def test_whoever_goes_back_to_a_nodes_last_question_may_answer_it_anew(saver):
+    graph, thread = chain(ask=asking("a", "b")).compile(saver), new_thread()
+    for given in ({"log": []}, Command(resume="A")):
+        graph.invoke(given, thread)
+    at_b = graph.get_state(thread).config
+    graph.invoke(Command(resume="B"), thread)
+    assert graph.invoke(Command(resume="other"), at_b) == {"log": ["a=A", "b=other"]}

@@ -1,6 +1,7 @@
 """In random chats with errors, repeats, updates and streams that are left, no answer goes astray.
 
-Each answer is the text of the question that its sender saw last. SEEDS=first:count chooses the
+Each answer is a `reply` with the text of the question that its sender saw last.
+ SEEDS=first:count chooses the
 chats (default 0:30).
 """
 
@@ -13,11 +14,10 @@ from contextlib import aclosing, suppress
 import pytest
 import shardkeep
 from graph_parts import chain, new_thread
-from langgraph.types import Command, interrupt
-from shardkeep.langgraph import ShardkeepSaver, _answers
+from langgraph.types import Command
+from shardkeep.langgraph import ShardkeepSaver, _answers, ask, reply
 
 FIRST, COUNT = map(int, os.environ.get("SEEDS", "0:30").split(":"))
-REFUSED = shardkeep.Unavailable, shardkeep.Invalid, shardkeep.Fenced
 
 
 class Chat:
@@ -37,12 +37,12 @@ class Chat:
     def node(self, name):
         questions = [f"{name}.{n}" for n in range(self.rng.randint(1, 3))]
 
-        async def ask(_):
+        async def asking(_):
             for question in questions:
                 await self.have_a_mishap()
-                self.taken.add((question, interrupt(question)))
+                self.taken.add((question, ask(question)))
 
-        return ask
+        return asking
 
     async def have_a_mishap(self, *, may_fail=True):
         if self.mishaps and self.rng.random() < 0.2:
@@ -73,15 +73,14 @@ class Chat:
     async def run(self):
         await self.workers[0].aupdate_state(self.thread, {"log": []}, "begin")
         for _ in range(300):
-            answer = self.seen and self.rng.choice(
-                [self.seen.value, {self.seen.id: self.seen.value}]
-            )
+            named = self.seen and reply(self.seen, self.seen.value)
+            answer = named and self.rng.choice([named, named[self.seen.id]])
             try:
                 if not await self.send(answer and Command(resume=answer)):
                     return
             except ConnectionError:
                 pass
-            except REFUSED:
+            except shardkeep.Fenced:
                 self.seen = self.rng.choice([self.seen, None])
         raise AssertionError("the chat does not end")
 

@@ -101,3 +101,29 @@ def test_deleting_a_run_that_the_head_is_rebuilt_from_fences_nobody(client):
     chat = Chat(client, on_step=lambda turn: janitor.delete_for_runs(["0", "1"] * (turn == 2)))
     janitor = ShardkeepSaver(client, prefix=id_of(chat.thread))
     assert chat.take(range(4)) == list(range(4))
+
+
+@pytest.mark.parametrize("durability", ["sync", "exit"])
+@pytest.mark.parametrize("size", [1, 9000, 1_000_000], ids=["small", "apart", "many blocks"])
+def test_a_deleted_run_keeps_only_what_rebuilds_a_delta_channel(client, size, durability):
+    def note(state):
+        return {"seldom": [turn := state["turn"]], "large": f"<{turn}>" * size}
+
+    chat = Chat(client, durability)
+    chat.graph = chain(State, note=note).compile(chat.saver)
+    chat.take([0])
+    config = chat.thread | {"metadata": {"run_id": "1", "user": "<1>"}}
+    chat.graph.invoke({"turn": 1, "large": "<1>"}, config, durability=durability)
+    chat.graph.invoke({"turn": 2}, chat.thread, durability="exit")  # Its one checkpoint has "<2>".
+    chat.saver.delete_for_runs(["1"])
+
+    assert not any(b"<1>" in bytes(data) for _, data in client.open(chat.session).blocks())
+    parent = chat.saver.get_tuple(chat.thread).parent_config
+    assert (spared := chat.saver.get_tuple(parent)) and "<1>" not in repr(spared)
+    owner = client.resume(chat.session)
+    chat.saver.delete_for_runs(["1"])
+    owner.refresh()  # The repeat has found nothing to do, and has not taken the thread over.
+    chat.graph.update_state(chat.thread, None, "__copy__")
+    wrapped = chat.graph.builder.compile(Wrapper(ShardkeepSaver(client, prefix=id_of(chat.thread))))
+    assert wrapped.get_state(chat.thread).values["seldom"] == [0, 1, 2]
+    assert chat.take([3]) == [0, 1, 2, 3]

@@ -33,22 +33,6 @@ def test_the_end_of_an_earlier_stream_does_not_bring_its_ttl_back(client):
     assert ttl_of(client, thread) is None
 
 
-def test_an_answer_sets_the_ttl_only_if_it_is_taken(client):
-    brief, lasting, thread = worker(client, 1000), worker(client, None), new_thread()
-    (first,) = lasting.invoke({"log": []}, thread)["__interrupt__"]
-    stream = lasting.stream(Command(resume="A"), thread, durability="exit")
-    next(stream)
-    with pytest.raises(shardkeep.Unavailable):
-        brief.invoke(Command(resume="B"), thread)
-    assert ttl_of(client, thread) is None
-    list(stream)
-    with pytest.raises(shardkeep.Invalid):
-        brief.invoke(Command(resume={first.id: "A"}), thread)
-    assert ttl_of(client, thread) is None
-    brief.invoke(Command(resume="B"), thread)
-    assert ttl_of(client, thread) == 1000
-
-
 def test_a_prune_with_nothing_to_erase_does_not_take_the_thread_over(client):
     """That would count as a use."""
     worker(client, 1000).invoke({"log": []}, thread := new_thread())

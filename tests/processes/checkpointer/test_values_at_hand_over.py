@@ -1,4 +1,4 @@
-"""A save stores the values that it had when LangGraph handed it over, whatever changes them later."""
+"""A save stores the values that it is given, also by a subclass or a wrapper."""
 
 import asyncio
 import collections
@@ -12,7 +12,6 @@ import pytest
 import shardkeep
 from graph_parts import Wrapper, chain, id_of, new_thread
 from langgraph.channels import AnyValue, DeltaChannel, Topic
-from langgraph.checkpoint.base import empty_checkpoint
 from langgraph.checkpoint.serde.encrypted import EncryptedSerializer
 from langgraph.graph import START
 from langgraph.types import Command, interrupt
@@ -24,20 +23,6 @@ from shardkeep.langgraph._ownership import Hold
 def client():
     with shardkeep.LocalCluster(racks=9, memory="64MiB") as cluster:
         yield cluster.connect(timeout=60)
-
-
-@pytest.fixture
-def saver(client, monkeypatch):
-    """It stores nothing until the test allows it."""
-    saver, write = ShardkeepSaver(client), Hold.write
-    saver.may_store = threading.Event()
-
-    def stalled(*arguments, **options):
-        assert saver.may_store.wait(120)
-        write(*arguments, **options)
-
-    monkeypatch.setattr(Hold, "write", stalled)
-    return saver
 
 
 @dataclasses.dataclass
@@ -74,7 +59,45 @@ KINDS = {
 
 @pytest.mark.parametrize("how", ["invoke", "ainvoke", "wrapped"])
 @pytest.mark.parametrize("kind", KINDS)
-def test_each_checkpoint_has_what_the_next_step_began_with(saver, kind, how):
+def test_each_checkpoint_has_what_the_next_step_began_with(client, kind, how):
+    """These values change in place, so each step is stored before the next."""
+    (channel, given, add), seen = KINDS[kind], {}
+    saver, thread = ShardkeepSaver(client), new_thread()
+
+    def step(word):
+        def node(state):
+            seen[word] = copy.deepcopy(state)
+            return add(state, word)
+
+        return node
+
+    builder = chain(TypedDict("State", {"value": channel}), **{it: step(it) for it in "abcd"})
+    graph = builder.compile(Wrapper(saver) if how == "wrapped" else saver)
+    run = graph.ainvoke if how == "ainvoke" else graph.invoke
+    result = run({"value": copy.deepcopy(given)}, thread, durability="sync")
+    if how == "ainvoke":
+        asyncio.run(result)
+    history = list(graph.get_state_history(thread))[1:-1]
+    assert {it.next[0]: it.values for it in history} == seen
+
+
+@pytest.fixture
+def saver(client, monkeypatch):
+    """It stores nothing until the test allows it."""
+    saver, write = ShardkeepSaver(client), Hold.write
+    saver.may_store = threading.Event()
+
+    def stalled(*arguments, **options):
+        assert saver.may_store.wait(120)
+        write(*arguments, **options)
+
+    monkeypatch.setattr(Hold, "write", stalled)
+    return saver
+
+
+@pytest.mark.parametrize("how", ["invoke", "ainvoke", "wrapped"])
+@pytest.mark.parametrize("kind", ["topic", "reducer"])
+def test_that_of_a_topic_or_a_reducer_has_it_however_late_it_is_stored(saver, kind, how):
     (channel, given, add), seen, results = KINDS[kind], {}, {}
     thread = new_thread()
 
@@ -107,25 +130,6 @@ def test_a_topic_gets_a_write_once_if_its_neighbour_asks(client, durability):
     graph, thread = builder.compile(ShardkeepSaver(client)), new_thread()
     graph.invoke({"value": ["order"]}, thread, durability=durability)
     assert graph.invoke(Command(resume="yes"), thread) == {"value": ["order", "charge"]}
-
-
-def test_a_direct_async_call_takes_its_values_before_it_waits(saver):
-    thread, value = new_thread(), ["before"]
-    checkpoint = empty_checkpoint() | {"channel_values": {"x": value}, "channel_versions": {"x": 1}}
-    on_it = {"configurable": thread["configurable"] | {"checkpoint_id": checkpoint["id"]}}
-
-    async def change():
-        value.append("after")
-        saver.may_store.set()
-
-    async def main():
-        put = saver.aput(thread, checkpoint, {}, {"x": 1})
-        await asyncio.gather(put, saver.aput_writes(on_it, [("x", value)], "task"), change())
-
-    asyncio.run(main())
-    found = saver.get_tuple(thread)
-    assert found.checkpoint["channel_values"] == {"x": ["before"]}
-    assert found.pending_writes == [("task", "x", ["before"])]
 
 
 def test_a_subclass_may_replace_a_value_that_cannot_be_serialised(client):
@@ -210,3 +214,23 @@ def test_a_wrapper_gets_the_error_that_a_node_has_raised(client):
     with pytest.raises(Refused):
         graph.invoke({"log": []}, thread)
     assert graph.get_state(thread).tasks[0].error == "Refused('HTTP 429')"
+
+
+@pytest.mark.parametrize("is_new", [True, False], ids=["new thread", "another worker's"])
+def test_no_save_waits_for_its_session_to_be_created_or_resumed(client, monkeypatch, is_new):
+    """The checkpoints that queued behind it would get the values of later steps."""
+    builder, thread, calls = chain(step=lambda _: None), new_thread(), []
+    if not is_new:
+        builder.compile(ShardkeepSaver(client)).invoke({"log": []}, thread)
+
+    def noting(owner, name):
+        real = getattr(owner, name)
+        monkeypatch.setattr(
+            owner, name, lambda *it, **more: calls.append(name) or real(*it, **more)
+        )
+
+    noting(shardkeep.Client, "create")
+    noting(shardkeep.Client, "resume")
+    noting(ShardkeepSaver, "put")
+    builder.compile(ShardkeepSaver(client)).invoke({"log": []}, thread)
+    assert set(calls[calls.index("put") :]) == {"put"}

@@ -9,7 +9,7 @@ from rig import ROOT
 LIBRARY = ROOT / "build/libshardkeep.so"
 
 
-def build(source, folder):
+def build(source, folder, *flags):
     compiler = ["cc"] if source.endswith(".c") else ["c++", "-std=c++20"]
     program = folder / Path(source).stem
     words = [
@@ -18,7 +18,7 @@ def build(source, folder):
         LIBRARY,
         f"-Wl,-rpath,{LIBRARY.parent}",
     ]
-    subprocess.run([*compiler, *words, "-pthread", "-o", program], check=True)
+    subprocess.run([*compiler, *flags, *words, "-pthread", "-o", program], check=True)
     return program
 
 

@@ -121,6 +121,6 @@ def test_a_client_that_cannot_dial_does_not_take_the_nodes_for_dead():
         owner.create("s").append(b"kept")
         client = shardkeep.connect(cluster.seeds.split(",")[0])
         assert client.sessions() == ["s"]
-        with pytest.raises(shardkeep.Unavailable, match="descriptor left"), one_descriptor_left():
+        with pytest.raises(shardkeep.Unavailable, match="open files"), one_descriptor_left():
             client.resume("s", timeout=15)
         assert client.resume("s").read(0) == b"kept"

@@ -45,19 +45,18 @@ def test_the_disks_may_move_to_another_path(site, tmp_path):
 
 def test_a_node_starts_blank_at_another_path_on_the_operators_word(site, tmp_path):
     site.stop(0)
-    (site.dir / "node-0/moved").touch()
     site.flags[0]["disk-dir"] = tmp_path / "second"
-    site.start(0)
+    site.start(0, switches=["--replace"])
     assert f"the disk in {tmp_path}/second" in site.log(0)
 
 
-def test_a_node_starts_without_its_disk_only_once_that_is_emptied(site, tmp_path):
+def test_a_node_starts_without_its_disk_only_once_it_is_forgotten(site, tmp_path):
     site.stop(0)
     site.flags[0].clear()
     site.launch(0)
-    assert not site.is_ready(0, 120) and site.processes[0].poll() == 2
-    assert f"has a disk in {tmp_path}/first/node-0" in site.log(0)
-    shutil.rmtree(tmp_path / "first/node-0")
+    assert not site.is_ready(0, 120) and site.processes[0].poll() == 6
+    assert f"disk was in {tmp_path}/first/node-0, and it has no --disk" in site.log(0)
+    site.run("forget", "node-0")
     site.start(0)
 
 
@@ -65,7 +64,7 @@ def test_a_disk_that_was_taken_away_is_forgotten(site, tmp_path):
     site.stop(0)
     shutil.rmtree(site.flags[0]["disk-dir"])
     site.flags[0].clear()
-    site.start(0)
+    site.start(0, switches=["--replace"])
     site.stop(0)
     site.flags[0].update({"disk": "32MiB", "disk-dir": tmp_path / "second"})
     site.start(0)
@@ -104,14 +103,14 @@ def test_a_wrong_dir_on_all_nodes_loses_nothing_and_a_renamed_one_is_accepted(pl
             site.launch(i, dir=tmp_path / f"wrong-{i}")
         assert not any(site.is_ready(i, 120) for i in site.racks)
         assert {site.processes[i].poll() for i in site.racks} == {6}
-    assert "--dir is wrong" in site.log(0)
+    assert "its --dir is new" in site.log(0)
     for i in site.racks:
         site.flags[i]["dir"] = (tmp_path / f"first-{i}").rename(tmp_path / f"second-{i}")
     site.start(*site.racks)
     assert rig.outcomes(site, names) == {"ok": 3}
 
 
-@pytest.mark.parametrize("word", ["forget", "moved"])
+@pytest.mark.parametrize("word", ["forget", "replace"])
 def test_a_new_machine_may_have_another_dir_on_the_operators_word(plain_site, tmp_path, word):
     site, names = plain_site, rig.fill(plain_site, 3)
     site.cut_power(0)
@@ -120,8 +119,6 @@ def test_a_new_machine_may_have_another_dir_on_the_operators_word(plain_site, tm
         site.launch(0, dir=folder)
         assert site.processes[0].wait(120) == 6
         site.run("forget", "node-0")
-    else:
-        (folder / "moved").touch()
     site.flags[0]["dir"] = folder
-    site.start(0)
+    site.start(0, switches=["--replace"] if word == "replace" else [])
     assert rig.outcomes(site, names) == {"ok": 3}

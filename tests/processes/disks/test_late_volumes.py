@@ -11,14 +11,17 @@ import rig
 class Machines(rig.Site):
     """The folder that `key` names is on a volume."""
 
-    def __init__(self, folder, key):
+    def __init__(self, folder, key, disk="32MiB"):
         super().__init__(3, memory="16MiB")
+        self.has_disks = disk is not None
         self.volume, self.point = folder / "volume", folder / "mnt"
         self.volume.mkdir()
         self.point.mkdir()
         self.mount()
         for i in self.racks:
-            self.flags[i].update({"disk": "32MiB", key: self.point / f"node-{i}"})
+            self.flags[i].update(
+                {key: self.point / f"node-{i}"}, **({"disk": disk} if disk else {})
+            )
 
     def mount(self):
         subprocess.run(["mount", "--bind", self.volume, self.point], check=True)
@@ -28,7 +31,7 @@ class Machines(rig.Site):
 
     def outcomes_after_a_boot_without_the_volume(self, leave_at_the_point=lambda: None):
         names = rig.fill(self, 3)
-        self.cut_power(*self.racks)
+        (self.cut_power if self.has_disks else self.kill)(*self.racks)
         self.unmount()
         leave_at_the_point()
         for i in self.racks:
@@ -38,7 +41,7 @@ class Machines(rig.Site):
         codes = {self.processes[i].poll() for i in self.racks}
         self.stop(*self.racks)
         self.mount()
-        for i in self.racks:
+        for i in self.racks if self.has_disks else ():
             self.arena(i).unlink(missing_ok=True)
         self.start(*self.racks)
         return rig.outcomes(self, names), codes
@@ -71,22 +74,19 @@ class Unprivileged(Machines):
         super()._spawn(name, *command)
 
 
-def set_fstab(scratch, text):
-    (scratch / "etc").mkdir()
-    (scratch / "etc/fstab").write_text(text)
-    layers = f"lowerdir={scratch}/etc:/etc"  # Only this test's namespace sees that.
-    subprocess.run(["mount", "-t", "overlay", "-o", layers, "none", "/etc"], check=True)
-
-
 ALL_THERE_AND_WORTH_RETRYING = ({"ok": 3}, {6})
 
 
 @pytest.mark.parametrize("found", ["nothing", "a_copy", "a_mount_onto_itself"])
 def test_a_node_remembers_the_volume_of_its_disk(tmp_path, found):
     with Machines(tmp_path, "disk-dir") as site:
+        if found == "a_copy":
+            site.stop(*site.racks)
+            subprocess.check_call(["cp", "-aT", site.volume, tmp_path / "backup"])
+            site.start(*site.racks)
         command = {
             "nothing": ["true"],
-            "a_copy": ["cp", "-aT", site.volume, site.point],
+            "a_copy": ["cp", "-aT", tmp_path / "backup", site.point],
             "a_mount_onto_itself": ["mount", "--bind", site.point, site.point],
         }[found]
         outcomes = site.outcomes_after_a_boot_without_the_volume(
@@ -95,13 +95,10 @@ def test_a_node_remembers_the_volume_of_its_disk(tmp_path, found):
         assert outcomes == ALL_THERE_AND_WORTH_RETRYING
 
 
-@pytest.mark.parametrize("is_listed", [False, True], ids=["unlisted", "control_in_fstab"])
+@pytest.mark.parametrize("disk", ["32MiB", None], ids=["with_disks", "in_memory"])
 @pytest.mark.takes(30)
-def test_a_node_waits_for_the_volume_of_its_identity(tmp_path, is_listed):
-    with Machines(tmp_path, "dir") as site:
-        if is_listed:
-            (tmp_path / "link").symlink_to(site.point)
-            set_fstab(tmp_path, f"{site.volume} {tmp_path}/link/ none bind 0 0\n")
+def test_a_node_waits_for_the_volume_of_its_identity(tmp_path, disk):
+    with Machines(tmp_path, "dir", disk) as site:
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
 
 
@@ -130,24 +127,22 @@ def test_a_container_waits_for_the_volume_of_its_host(tmp_path, key):
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
 
 
-@pytest.mark.parametrize("volume", ["blank", "forgotten", "moved"])
-def test_a_machine_whose_volume_is_gone_joins_empty(tmp_path, volume):
-    with Machines(tmp_path, "dir") as site:
+@pytest.mark.parametrize("key", ["dir", "disk-dir"])
+@pytest.mark.parametrize("word", ["forget", "replace"])
+def test_a_machine_whose_volume_is_gone_joins_empty_on_the_operators_word(tmp_path, word, key):
+    with Machines(tmp_path, key) as site:
         names = rig.fill(site, 3)
         site.cut_power(0)
         shutil.rmtree(site.point / "node-0")
-        if volume != "blank":
-            (site.point / "node-0").mkdir()
-            subprocess.check_call(["mount", "-t", "tmpfs", "other", site.point / "node-0"])
-            for _ in range(2):
-                site.launch(0)
-                assert site.processes[0].wait(120) == 6 and not site.arena(0).exists()
-        if volume == "forgotten":
+        for _ in range(2):
+            site.launch(0)
+            assert site.processes[0].wait(120) == 6 and not site.arena(0).exists()
+        assert "`shardkeep forget node-0`" in site.log(0)
+        if word == "forget":
             site.run("forget", "node-0")
-        if volume == "moved":
-            (site.point / "node-0/moved").touch()
+        site.start(0, switches=["--replace"] if word == "replace" else [])
+        site.cut_power(0)
         site.start(0)
-        rig.until(lambda: not (site.point / "node-0/moved").exists())
         assert rig.outcomes(site, names) == {"ok": 3}
 
 
@@ -190,7 +185,7 @@ def test_an_old_copy_beneath_the_volume_does_not_pass_for_the_node(tmp_path, cop
             subprocess.check_call(["cp", "-aT", site.point, site.volume])
         if copy == "of_an_earlier_release":
             for i in site.racks:
-                (site.point / f"node-{i}/volumes").unlink()
+                (site.point / f"node-{i}/last-start").unlink()
         site.mount()
         site.start(*site.racks)
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
@@ -211,14 +206,16 @@ def test_nor_does_one_with_the_same_path_on_its_drive(tmp_path, key):
 
 
 @pytest.mark.parametrize("key", ["dir", "disk-dir"])
-def test_nor_does_one_beneath_a_volume_that_only_fstab_knows_yet(tmp_path, key):
+def test_a_copy_that_has_run_in_place_of_a_new_volume_keeps_what_it_was_given(tmp_path, key):
+    """The volume was late at the first start after the move, so it is the old one by now."""
     site = Machines(tmp_path, key)
     site.unmount()
     with site:
-        site.stop(0)
-        set_fstab(tmp_path, f"{site.volume} {site.point} none bind 0 0\n")
-        site.launch(0)
-        assert not site.is_ready(0, 120) and site.processes[0].poll() == 6
+        site.stop(*site.racks)
+        subprocess.check_call(["cp", "-aT", site.point, site.volume])
+        site.start(*site.racks)
+        site.mount, site.unmount = site.unmount, site.mount
+        assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
 
 
 def test_a_record_in_etcd_from_before_a_move_does_not_lock_the_node_out(tmp_path):
@@ -243,17 +240,6 @@ def test_a_name_that_is_written_as_a_number_does_not_end_the_wait(tmp_path):
         for i in site.racks:
             site.flags[i]["config"] = tmp_path / "node.toml"
         assert site.outcomes_after_a_boot_without_the_volume() == ALL_THERE_AND_WORTH_RETRYING
-
-
-def test_a_folder_that_fstab_binds_onto_itself_is_no_missing_volume(tmp_path):
-    folder = tmp_path / "node"
-    folder.mkdir()
-    set_fstab(tmp_path, f"{folder} {folder} none bind,nodev 0 0\n")
-    subprocess.check_call(["mount", "--bind", folder, folder])
-    site = rig.Site(3)
-    site.flags[0]["dir"] = folder
-    with site:
-        assert rig.outcomes(site, rig.fill(site, 1)) == {"ok": 1}
 
 
 def test_a_running_node_writes_nothing_to_a_volume_that_is_mounted_over_its_folder(tmp_path):

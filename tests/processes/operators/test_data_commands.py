@@ -185,7 +185,7 @@ def test_a_put_gives_its_time_to_live_to_a_session_that_exists(site):
 def test_options_are_shown_without_fencing_and_a_time_to_live_can_be_set(site):
     owner = (client := site.connect()).create("s", critical_last=2, evictable=True)
     expected = {"critical_first": 0, "critical_last": 2, "ttl": None, "evictable": True}
-    assert options_of(site, "s") == expected
+    assert options_of(site, "s") == expected | {"forkable": False}
     for bad in ("0", "-1", "nan", "soon", ""):
         assert run("options", "s", "--ttl", bad, "--seeds", site.seeds).returncode == 2
     assert run("options", "other", "--ttl=1", "--seeds", site.seeds).returncode == 3

@@ -27,6 +27,17 @@ def attempt(site, *words):
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 
+def settled_refusal(site, command):
+    """Nodes come to count as down one by one. Until all do, the refusal says to try again."""
+
+    def refusal():
+        result = attempt(site, command, "s")
+        assert result.returncode == LOST_FOR_NOW, result.stderr
+        return "do not count as down" not in result.stderr and result.stderr
+
+    return until(refusal)
+
+
 def open_handles(site):
     client = site.connect(60)
     owner = client.create("s")
@@ -92,7 +103,7 @@ def test_forgotten_nodes_that_start_again_serve_no_old_handle(case, command):
                 time_out_beside_a_frozen_etcd(site, reader)
             site.kill(*OLD)
         send(site, signal.SIGCONT, "etcd")
-        advice = re.search(r"`shardkeep (forget [^`]*)`", attempt(site, command, "s").stderr)
+        advice = re.search(r"`shardkeep (forget [^`]*)`", settled_refusal(site, command))
         assert sorted(advice[1].split()[1:]) == [f"node-{i}" for i in OLD]
         site.run(*advice[1].split())
         site.run(command, "s")

@@ -1,6 +1,7 @@
 """Another program listens at a dead node's address, and greets whoever connects."""
 
 import contextlib
+import re
 import socketserver
 import threading
 import time
@@ -32,6 +33,12 @@ def stranger(address, greeting):
             server.shutdown()
 
 
+def has_a_fragment(site, node):
+    return not re.search(
+        r"^shardkeep_fragments(\{.*\})? 0$", site.http(node, "/metrics"), re.MULTILINE
+    )
+
+
 @pytest.mark.parametrize("greeting", GREETINGS)
 @pytest.mark.takes(70)
 def test_a_stranger_does_not_keep_a_read_from_its_verdict(greeting):
@@ -39,7 +46,9 @@ def test_a_stranger_does_not_keep_a_read_from_its_verdict(greeting):
         session = site.connect(60).create("s", critical_last=0)
         session.append(bytes(1 << 16))
         assert session.read(0) == bytes(1 << 16)
-        victims = holders(site, "s")[:3]
+        # A write goes around a slow holder, so the block need not be on the first ten slots.
+        victims = [node for node in holders(site, "s") if has_a_fragment(site, node)][:-7]
+        assert len(victims) >= 3
         site.kill(*victims)
         with (
             stranger(site.address(victims[0]), GREETINGS[greeting]),

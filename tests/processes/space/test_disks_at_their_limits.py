@@ -31,19 +31,19 @@ def fill_the_index(session):
 
 @pytest.mark.parametrize("case", ["blank", "control"])
 @pytest.mark.takes(30)
-def test_no_node_is_ready_before_the_sessions_of_a_blank_steward_are_revived(case):
+def test_no_node_is_ready_before_the_sessions_of_a_blank_disk_are_repaired(case):
     with SiteWithDisks(4) as site:
         names = fill(site, 60)
         for node in range(3):
             site.cut_power(*site.racks)
             if case == "blank":
                 shutil.rmtree(site.disk(node))
-            site.start(*site.racks)
+            site.start(*site.racks, switches=["--replace"] if case == "blank" else [])
         assert outcomes(site, names) == {"ok": len(names)}
 
 
 @pytest.mark.takes(60)
-def test_no_node_may_stop_while_sessions_await_their_revival():
+def test_no_node_may_stop_while_sessions_await_their_disks():
     with SiteWithDisks(6) as site:
         names = fill(site, 20)
         site.cut_power(*site.racks)
@@ -62,7 +62,7 @@ def test_no_node_may_stop_while_sessions_await_their_revival():
 
 @pytest.mark.parametrize("case", ["full", "control"])
 @pytest.mark.takes(120)
-def test_a_cluster_whose_index_is_full_revives_every_session(case):
+def test_a_cluster_whose_index_is_full_brings_back_every_session(case):
     with SiteWithDisks(3) as site:
         client = site.connect(30)
         names = [f"{i:0200}" for i in range(900)]
@@ -98,7 +98,7 @@ def test_a_node_starts_although_its_index_has_lost_track_of_a_table(case):
         if case == "cut_short":
             manifest = max(index.glob("MANIFEST-*"))
             manifest.write_bytes(manifest.read_bytes()[:-40])
-        site.launch(0)
+        site.launch(0, *(["--replace"] if case == "cut_short" else []))
         assert site.is_ready(0, 120), site.log(0)[-200:]
 
 
@@ -176,7 +176,7 @@ def test_the_log_stays_json_if_it_quotes_a_damaged_index():
         site.stop(0)
         (site.disk(0) / "fragments.index/CURRENT").write_bytes(b"MANIFEST-\xff\xfe\n")
         site.flags[0]["disk-dir"] = site.disk(0).rename(site.dir / "node-0/d\udce9p\udcf4t")
-        site.start(0)
+        site.start(0, switches=["--replace"])
         assert any("blank" in json.loads(line)["message"] for line in site.log(0).splitlines())
 
 

@@ -15,7 +15,7 @@ LARGE = field(21, field(1, b"mallory/s"), fixed(2, b"12345678"), field(15) * 500
 
 
 def prefix(header_bytes, payload_bytes):
-    return b"SK\4\1" + struct.pack("<IIQ", header_bytes, payload_bytes, 1)
+    return b"SK\5\1" + struct.pack("<IIQ", header_bytes, payload_bytes, 1)
 
 
 def is_served(caller):

@@ -1,5 +1,5 @@
-// The campaign's own checks, in situations that invite a false alarm (journal/campaigns.md). Each
-// excuse is paired with a case that must still be a violation.
+// The campaign's own checks, in situations that invite a false alarm (journal/runs/campaigns.md).
+// Each excuse is paired with a case that must still be a violation.
 #include "sim/campaign/convergence_check.h"
 #include "sim/campaign/redundancy.h"
 #include "sim/cluster/arena_snapshot.h"
@@ -27,7 +27,7 @@ class Checked {
 
   Future<TrackedHandlePtr> create() {
     Future<TrackedHandlePtr> handle(s.world());
-    oracle().create(s.client("a"), {}, false, 10s, handle.callback());
+    oracle().create(s.client("a"), {}, nullptr, 10s, handle.callback());
     return handle;
   }
   std::string open() {

@@ -38,10 +38,10 @@ Texts fill(ScriptedSession& session, int blocks, size_t bytes, const WriteOption
   return texts;
 }
 
-Texts revived_blocks(Scenario& s) {
+Texts resumed_blocks(Scenario& s) {
   const Future<ScriptedSession> resumed = s.resume("after");
   if (!resumed.ok()) return {"a resume ends " + resumed.outcome()};
-  if (!s.manifest(kName)->recoveries_were_exact()) return {"it does not say that it is whole"};
+  if (s.manifest(kName)->recoveries() > 0) return {"it counts as recovered"};
   return (*resumed).blocks();
 }
 
@@ -73,17 +73,17 @@ TEST(PowerCut, OfAllNodesAndEtcdLeavesEveryAcknowledgedWrite) {
   s.thaw_etcd();
   EXPECT_EQ(early.outcome(), "ok");
   EXPECT_EQ(a.append("late").outcome(), "fenced");
-  EXPECT_THAT(revived_blocks(s), ElementsAreArray(texts));
+  EXPECT_THAT(resumed_blocks(s), ElementsAreArray(texts));
 }
 
-TEST(PowerCut, IsFollowedByARevivalThatNobodyAsksFor) {
+TEST(PowerCut, IsFollowedByARollThatNobodyAsksFor) {
   Scenario s(with_disks());
   ASSERT_TRUE(s.create("a").append("a0", kCritical).ok());
   const std::vector<Node*> dead = holders(s, 0, 3);
   power_cycle(all_of(s));
   for (Node* node : dead) node->power_off();
   ASSERT_TRUE(s.until_rolled_to(1));
-  EXPECT_THAT(revived_blocks(s), ElementsAre("a0"));
+  EXPECT_THAT(resumed_blocks(s), ElementsAre("a0"));
 }
 
 TEST(PowerCut, LeavesASessionLostOnlyForNowWhileAFourthRackIsOff) {
@@ -97,18 +97,18 @@ TEST(PowerCut, LeavesASessionLostOnlyForNowWhileAFourthRackIsOff) {
   s.wait(20min);
   EXPECT_FALSE(is_ok_to_stop(s, *s.holders()[5], s.holders()[5]->name()));
   for (Node* node : late) node->power_on();
-  EXPECT_THAT(revived_blocks(s), ElementsAre("a0"));
+  EXPECT_THAT(resumed_blocks(s), ElementsAre("a0"));
 }
 
-TEST(PowerCut, OfFiveSlotsBesideThreeDeadOnesEndsTheVotesThatAreLeft) {
+TEST(PowerCut, OfFiveSlotsBesideThreeDeadOnesLeavesAQuorumOfBothKinds) {
   Scenario s(with_disks());
   ScriptedSession a = s.create("a");
   ASSERT_TRUE(a.append("a0", kCritical).ok());
   const GatePtr cut = s.network().isolate(s.slots(5, 3));
   power_cycle(holders(s, 0, 5));
   ASSERT_TRUE(s.until_rolled_to(1));
-  EXPECT_GT(s.world().count("holder.votes_ended"), 0);
-  EXPECT_THAT(revived_blocks(s), ElementsAre("a0"));
+  EXPECT_TRUE(a.truncate(1).ok());
+  EXPECT_THAT(resumed_blocks(s), ElementsAre("a0"));
 }
 
 TEST(PowerCut, KeepsTheWritesInASuccessorThatWasNotSealed) {
@@ -122,8 +122,7 @@ TEST(PowerCut, KeepsTheWritesInASuccessorThatWasNotSealed) {
   power_cycle(all_of(s));
   seals->drop();
   seals.reset();
-  EXPECT_THAT(revived_blocks(s), ElementsAreArray(texts));
-  EXPECT_GT(s.world().count("revival.rolls_sealed"), 0);
+  EXPECT_THAT(resumed_blocks(s), ElementsAreArray(texts));
 }
 
 TEST(PowerCut, DoesNotUndoADeletionThatEtcdHasYetToHearOf) {
@@ -149,7 +148,7 @@ TEST(PowerCut, OfAFullClusterLeavesItsSessionsAndTheirSpace) {
   texts.pop_back();
   EXPECT_GT(texts.size(), 50);
   power_cycle(all_of(s));
-  EXPECT_EQ(revived_blocks(s), texts);
+  EXPECT_EQ(resumed_blocks(s), texts);
   ScriptedSession b = *s.resume("b");
   ASSERT_TRUE(b.truncate(0).ok());
   s.wait(10s);
@@ -234,7 +233,7 @@ TEST(Disks, ThatAreOldProveNothing) {
   }
 }
 
-TEST(Disks, ThatAreBlankLeaveNoSessionWithoutARevival) {
+TEST(Disks, ThatAreBlankLeaveNoSessionWithoutARoll) {
   Scenario s(with_disks({.racks = 14}));
   Texts names;
   for (int i = 0; i < 30; ++i) {
@@ -245,8 +244,7 @@ TEST(Disks, ThatAreBlankLeaveNoSessionWithoutARevival) {
   for (Node& node : s.nodes()) node.power_on();
   const auto is_any_ready = [&] { return std::ranges::any_of(s.nodes(), &Node::is_caught_up); };
   ASSERT_TRUE(s.world().run_until(is_any_ready, 30s));
-  for (const std::string& name : names) EXPECT_EQ(s.manifest(name)->recoveries(), 1);
-  EXPECT_GT(s.world().count("revival.stand_ins"), 0);
+  for (const std::string& name : names) EXPECT_EQ(open_extent(*s.manifest(name)).position(), 1);
 }
 
 TEST(Disks, ThatRepairHasRefilledDoNotTestify) {
@@ -276,7 +274,7 @@ TEST(Disks, DoNotProveASessionWholeAfterARollbackOfEtcd) {
   EXPECT_THAT(recovered_blocks(s, "later"), ElementsAreArray(texts));
 }
 
-TEST(Disks, DoNotReviveASessionAgainForAnEtcdThatWentBackUnnoticed) {
+TEST(Disks, GiveNoShorterSessionToAnEtcdThatWentBackUnnoticed) {
   for (const int blocks : {0, 1}) {
     Scenario s(with_disks());
     ScriptedSession a = s.create("a");
@@ -287,11 +285,15 @@ TEST(Disks, DoNotReviveASessionAgainForAnEtcdThatWentBackUnnoticed) {
       if (entry.key.ends_with("/sessions/" + kName)) undo.push_back({entry.key, entry.value});
     }
     power_cycle(all_of(s));
-    ASSERT_TRUE((*s.resume("b")).append("after the revival").ok());
+    ASSERT_TRUE(s.until_rolled_to(1));
+    ASSERT_TRUE((*s.resume("b")).append("after the roll").ok());
     for (Node& node : s.nodes()) node.power_off();
     s.etcd().commit({.writes = undo});
     for (Node& node : s.nodes()) node.power_on();
-    EXPECT_EQ(s.resume("c").outcome(), "lost");
+    const Future<ScriptedSession> resumed = s.resume("c");
+    if (resumed.outcome() != "lost") {
+      EXPECT_EQ((*resumed).blocks().size(), blocks + 1);
+    }
   }
 }
 
@@ -359,7 +361,7 @@ TEST(Disks, ThatRotBeneathTheCacheAreScrubbedAndRepaired) {
   }
   EXPECT_GE(s.world().count("store.corrupt_fragments"), 8);
   power_cycle(all_of(s));
-  EXPECT_EQ(revived_blocks(s), texts);
+  EXPECT_EQ(resumed_blocks(s), texts);
 }
 
 // A running node flushes when it gives up its votes, and its scrubber may be reading just then.
@@ -473,15 +475,19 @@ TEST(Disks, LetAStreamHoldWhatIsNotInTheCache) {
   EXPECT_EQ((*first)->data.size(), texts[0].size());
 }
 
-TEST(Disks, SpareTheRebuildOfRacksThatReboot) {
+// Racks that fail together get no grace: see SparesFirst.
+TEST(Disks, SpareTheRebuildOfRacksThatRebootOneAfterAnother) {
   Scenario s(with_disks());
   ScriptedSession a = s.create("a");
   fill(a, 20, 30'000, kCritical);
   s.wait(1min);
   const uint64_t rebuilt = s.world().count("repair.bytes_rebuilt");
   const std::vector<Node*> rebooting = holders(s, 0, 3);
-  for (Node* node : rebooting) node->power_off();
-  s.wait(4min);
+  for (Node* node : rebooting) {
+    node->power_off();
+    s.wait(1min);
+  }
+  s.wait(1min);
   for (Node* node : rebooting) node->power_on();
   ASSERT_TRUE(s.world().run_until([&] { return rebooting[0]->is_caught_up(); }));
   s.wait(20min);
@@ -516,7 +522,7 @@ TEST(Disks, CanBeAddedRackByRackUnderAnOwner) {
   s.wait(1min);
   EXPECT_TRUE(is_said_to_outlive_a_power_cut(s));
   power_cycle(all_of(s));
-  EXPECT_EQ(revived_blocks(s), texts);
+  EXPECT_EQ(resumed_blocks(s), texts);
 }
 
 TEST(Disks, ThatAreTooSmallLeaveTheArenaItsDataAndItsVotes) {

@@ -1,5 +1,6 @@
 // A disk's index and its file of fragments share one room, and its cache is no limit to a hold.
 #include "core/store/charge.h"
+#include "sim/cluster/old_revival.h"
 #include "tests/scenarios/rollback.h"
 
 namespace shardkeep::sim {
@@ -88,7 +89,7 @@ TEST(DiskRoom, ThatATinyBlockKeepsFromOthersIsChargedToIt) {
   EXPECT_EQ(store.memory_use().fragment_bytes(), room - store.free_bytes());
 }
 
-TEST(DiskRoom, IsLeftForATruncationAfterRevivalsHaveOverfilledTheIndex) {
+TEST(DiskRoom, IsLeftForATruncationAfterRecoveriesHaveOverfilledTheIndex) {
   Scenario s({.racks = 9, .disk_bytes = kDiskBytes / 2});
   ScriptedSession a = s.create("a");
   for (int i = 0; i < 150; ++i) {
@@ -96,6 +97,9 @@ TEST(DiskRoom, IsLeftForATruncationAfterRevivalsHaveOverfilledTheIndex) {
     ASSERT_TRUE((*ScriptedSession::create(s.client("b"), name)).append("x").ok());
   }
   append_until_full(a, 10'000);
+  for (int i = 0; i < 150; ++i)
+    ASSERT_TRUE(revive_as_an_old_release(s, std::to_string(i) + std::string(200, 'n')));
+  ASSERT_TRUE(revive_as_an_old_release(s, kName));
   EXPECT_EQ(after_a_power_cut(s).truncate(1).outcome(), "ok");
 }
 

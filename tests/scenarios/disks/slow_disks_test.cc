@@ -73,7 +73,7 @@ TEST_F(SlowDisks, StopNoRoll) {
   for (int i = 0; i < 12; ++i) ASSERT_EQ(session.append("more").outcome(), "ok");
 }
 
-TEST_F(SlowDisks, StopNoRevival) {
+TEST_F(SlowDisks, StopNoResumeAfterAPowerCut) {
   start_with_disks({.racks = 14});
   leave("s", 2, 2);
   slow_down({holders("s")[0]});
@@ -131,7 +131,7 @@ TEST_P(CrawlingDisk, StopsNoWrites) {
   for (int i = 0; i < 40; ++i) ASSERT_EQ(session_->append("more").outcome(), "ok") << i;
 }
 
-TEST_P(CrawlingDisk, StopsNoRevival) {
+TEST_P(CrawlingDisk, StopsNoResumeAfterAPowerCut) {
   for (int i = 0; i < 3; ++i) {
     power_cycle(holders_but(*crawling_));
     run_for(1min);

@@ -1,4 +1,4 @@
-// What a disk reports as used, once the slots of revivals have taken its index beyond its room.
+// What a disk reports as used, once the slots of recoveries have taken its index beyond its room.
 #include "tests/scenarios/operated.h"
 
 namespace shardkeep::sim {
@@ -6,7 +6,7 @@ namespace {
 
 using UsedSpace = Operated;
 
-TEST_F(UsedSpace, IsNoMoreThanADiskHasAfterRevivals) {
+TEST_F(UsedSpace, IsNoMoreThanADiskHasAfterRecoveries) {
   Shape shape = three_racks();
   shape.disk_bytes = kMiB;
   start(shape);

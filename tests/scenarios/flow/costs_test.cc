@@ -1,4 +1,5 @@
-// What calls cost in messages, and that saving them loses nothing (journal/cheap-bytes.md).
+// What calls cost in messages, and that saving them loses nothing
+// (journal/decisions/network/cheap-bytes.md).
 #include <map>
 #include <set>
 

@@ -1,5 +1,6 @@
-// What failures elsewhere cost a working session, in virtual time (journal/others-latency.md). A
-// round trip takes 0.2 ms on average, and a node counts as silent only after a hundred of them.
+// What failures elsewhere cost a working session, in virtual time
+// (journal/decisions/flow/others-latency.md). A round trip takes 0.2 ms on average, and a node
+// counts as silent only after a hundred of them.
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

@@ -22,6 +22,26 @@ TEST_F(RisingLoad, MostOverloadsOfTheNodesLeaveNoWriteLate) {
   EXPECT_GT(timely, kSeeds / 2);
 }
 
+TEST_F(RisingLoad, WritesAreSoonTimelyAfterTheNodesWereOverloaded) {
+  for (int seed = 1; seed <= kSeedsToFindAMiss; ++seed) {
+    ASSERT_EQ(Load(seed).late_writes_after({4, 4, 8, 8}), 0) << "seed " << seed;
+  }
+}
+
+TEST_F(RisingLoad, WritesAreNotRefusedAtTwiceTheUsualLoad) {
+  for (int seed = 1; seed <= kSeedsToFindAMiss; ++seed) {
+    Load load(seed);
+    load.late_writes_after({2, 2});
+    const auto failed_writes =
+        std::ranges::count_if(load.writes, [](const auto& write) { return !write.ok(); });
+    ASSERT_EQ(failed_writes, 0) << "seed " << seed;
+  }
+}
+
+TEST_F(RisingLoad, ControlWritesStayTimelyIfTheNodesKeepUp) {
+  EXPECT_EQ(late_writes_after({2, 2}), 0);
+}
+
 TEST_F(RisingLoad, WritesThatCouldNotEndInTimeAreRefusedAtOnceAndChangeNothing) {
   client.host().processor.set_cost(2ms);
   int refused = 0;
@@ -38,6 +58,24 @@ TEST_F(RisingLoad, WritesThatCouldNotEndInTimeAreRefusedAtOnceAndChangeNothing) 
   int64_t blocks = 0;
   for (ScriptedSession& session : sessions) blocks += *session.append(block, kCritical).wait();
   EXPECT_EQ(blocks, kSessions + stored);
+}
+
+TEST_F(RisingLoad, TheFirstWriteAfterAResumeIsNotRefused) {
+  ASSERT_TRUE(ScriptedSession::create(s.client("b"), "displaced").ok());
+  ScriptedSession resumed = *ScriptedSession::resume(client, "displaced");
+  client.host().processor.set_cost(2ms);
+  const auto is_refused = [](auto& write) { return write.is_ready() && !write.ok(); };
+  for (int i = 0; writes.empty() || !is_refused(writes.back()); ++i) {
+    ASSERT_LT(i, 40 * kSessions);
+    writes.push_back(sessions[i % kSessions].append(block, kCritical));
+    s.wait(16ms);
+  }
+  for (int i = 0; i < kSessions; ++i) writes.push_back(sessions[i].append(block, kCritical));
+  const Future<uint32_t> first = resumed.append(block, kCritical);
+  const Future<uint32_t> second = resumed.append(block, kCritical);
+  client.host().processor.set_cost(1us);
+  EXPECT_EQ(first.outcome(), "ok");
+  EXPECT_TRUE(!second.ok() && second.wait().error().overloaded);
 }
 
 }  // namespace

@@ -104,5 +104,6 @@ class RisingLoad : public testing::Test, protected Load {};
 
 // Any change of the code shifts the luck of a single seed.
 inline constexpr int kSeeds = 8;
+inline constexpr int kSeedsToFindAMiss = 24;
 
 }  // namespace shardkeep::sim

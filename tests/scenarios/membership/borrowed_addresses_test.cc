@@ -54,20 +54,6 @@ TEST_F(BorrowedAddresses, LeaveTheSessionLostForNowUntilTheirNodesAreForgotten) 
   EXPECT_TRUE(try_to_recover());
 }
 
-// Otherwise a node of release 0.3.0 has them as up, and agrees with no other on the members.
-TEST_F(BorrowedAddresses, AreGossipedWithASuspicionOfTheirOldNodes) {
-  stop_two(true);
-  Request request;
-  request.mutable_gossip()->set_cluster(raw(cluster().id()));
-  request.mutable_gossip()->set_to(raw(seed().id()));
-  const wire::News news = ask(seed(), request).news();
-  EXPECT_EQ(std::ranges::count_if(news.rumours(),
-                                  [](const wire::Rumour& rumour) {
-                                    return rumour.member().displaced() && rumour.accused();
-                                  }),
-            2);
-}
-
 TEST_F(BorrowedAddresses, ControlThatStayUnusedCostNoVotes) {
   stop_two(false);
   start_them_elsewhere();

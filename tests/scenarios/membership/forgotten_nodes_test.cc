@@ -248,6 +248,11 @@ TEST_F(ForgottenNodes, IncludeOneWhoseNameANewMachineHasTaken) {
   old.crash();
   old.start();
   s.wait(10s);
+  EXPECT_EQ(ask(s.client("a"), old, peek).status(), wire::Reply::UNREACHABLE);
+  old.crash();
+  old.flags().may_replace = true;
+  old.start();
+  s.wait(10s);
   EXPECT_THAT(ask(s.client("a"), old, peek).status(),
               testing::AnyOf(wire::Reply::WRONG_INCARNATION, wire::Reply::NO_SLOT));
 }

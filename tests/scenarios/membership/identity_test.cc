@@ -3,21 +3,10 @@
 
 #include "core/store/storage.h"
 #include "tests/scenarios/rollback.h"
+#include "tests/scenarios/stranger.h"
 
 namespace shardkeep::sim {
 namespace {
-
-// Makes a new machine in another cluster, which is founded for the first.
-Node& add_stranger(Scenario& s, const std::string& rack) {
-  Node& node = s.add_node(rack);
-  node.crash();
-  node.replace_identity();
-  node.flags().cluster = "other";
-  node.settings().founding.set_tolerance(1);
-  node.flags().cluster_id = s.found_another("other", node.settings().founding);
-  node.start();
-  return node;
-}
 
 TEST(Identity, ANodeDoesNothingForARequestThatNamesAnotherNodeOrCluster) {
   Scenario s;

@@ -264,8 +264,8 @@ TEST(Holds, KeepOnlyOneVersionAndEndWithTheirReader) {
   }
 }
 
-// Every block has a fragment on every node. With spare ones, what fits would depend on the draws of
-// placement, by a tenth.
+// Every block is critical, and so has a fragment on every node. With spare ones, what fits would
+// depend on the draws of placement.
 TEST(Holds, GiveWayToWrites) {
   const auto blocks_that_fit_again = [](bool has_reader) {
     Shape shape{.racks = 10};
@@ -273,13 +273,13 @@ TEST(Holds, GiveWayToWrites) {
     Scenario s(shape);
     ScriptedSession owner = s.create("owner");
     const std::string block(16 * kKiB, 'x');
-    for (int i = 0; i < 50; ++i) EXPECT_TRUE(owner.append(block).ok());
+    for (int i = 0; i < 50; ++i) EXPECT_TRUE(owner.append(block, kCritical).ok());
     TextStream stream(s, *s.open("reader"));
     EXPECT_TRUE(!has_reader || stream.next() == block);
     EXPECT_TRUE(owner.truncate(0).ok());
     s.wait(1s);
     int blocks = 0;
-    while (owner.append(block).ok()) ++blocks;
+    while (owner.append(block, kCritical).ok()) ++blocks;
     return blocks;
   };
   EXPECT_GE(blocks_that_fit_again(true), blocks_that_fit_again(false));
@@ -315,6 +315,7 @@ TEST(SalvagedHandle, DoesNotCallABlockLostThatALiveOwnerHasChanged) {
   Scenario s;
   ScriptedSession a = s.create("a");
   for (int i = 0; i < 3; ++i) ASSERT_TRUE(a.append("old").ok());
+  const GatePtr holds = s.hold(requests(Request::kHold));  // So the old version is freed.
   ScriptedSession salvaged = *ScriptedSession::open(s.client("b"), kName, {.salvage = true});
   ASSERT_TRUE(a.write(0, "new").ok() && a.truncate(2).ok());
   s.wait(1min);

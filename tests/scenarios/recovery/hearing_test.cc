@@ -1,4 +1,5 @@
 // What a recovery needs to hear from the slots, and what it can then prove (R8).
+#include "core/paxos/roll.h"
 #include "core/store/storage.h"
 #include "tests/scenarios/procedures.h"
 
@@ -60,6 +61,13 @@ TEST_F(HalfOfTheVotes, ProveThatNoWriteIsMissing) {
   const wire::Manifest seen = (*s.resume("b")).handle().log().manifest();
   EXPECT_EQ(seen.recovered_blocks(), 1);
   EXPECT_TRUE(seen.recoveries_were_exact());
+}
+
+TEST_F(HalfOfTheVotes, LessOneRecordThatTheyHaveKeptNothing) {
+  ASSERT_TRUE(a.truncate(0).ok());
+  lose_votes(8);
+  ASSERT_TRUE((*recover(s)).writes_may_be_missing);
+  EXPECT_EQ(blocks_kept_by_recovery(*s.manifest(kName)), 0);
 }
 
 TEST_F(HalfOfTheVotes, LessOneLeaveWritesInDoubtAndNoLaterRecoveryHidesThat) {

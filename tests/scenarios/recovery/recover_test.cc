@@ -75,6 +75,27 @@ TEST(Recover, TakesAMissingWriteFromAClientThatRemembersItsClosedHandlesLog) {
   }
 }
 
+// The open extent ends as the closed handle's did, so only the manifests show the difference.
+TEST(Recover, TakesAMissingWriteFromSuchAClientHoweverTheLogHasGoneOn) {
+  Scenario s(with_extents_of(3));
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("kept").ok());
+  roll_back_around(s, [&] {
+    ASSERT_TRUE(a.write(0, "missing").ok());
+    s.wait(100ms);
+  });
+  const wire::Run seen = a.handle().log().mark().last_run();
+  a.close();
+  ASSERT_TRUE((*recover(s)).was_lost);
+  ScriptedSession b = *s.resume("b");
+  for (int i = 0; i < 5; ++i) {
+    ASSERT_TRUE(b.append("later").ok());
+    s.wait(1s);
+  }
+  ASSERT_EQ(b.handle().log().mark().last_run().DebugString(), seen.DebugString());
+  EXPECT_EQ((*s.resume("a")).blocks().front(), "kept");
+}
+
 TEST(Recover, FollowsARollThatEtcdHasNotHeardOf) {
   Scenario s(with_extents_of(2));
   ScriptedSession a = s.create("a");
@@ -415,6 +436,20 @@ TEST(Recover, EndsEveryHandleThatMayHaveSeenAMissingWrite) {
   unaware.reset();
 
   EXPECT_EQ(a.append("a2").outcome(), "fenced");
+  EXPECT_EQ(reader.read(0).outcome(), "fenced");
+  EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
+}
+
+// Their logs go on in the recovered one, so R25 would not stop them.
+TEST(Recover, EndsHandlesThatHaveSeenNoMissingWriteToo) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("a0").ok());
+  ScriptedSession reader = *s.open("r");
+  for (Node& node : s.nodes()) restart_without_witness(node);
+  ASSERT_EQ((*recover(s)).blocks, 1);
+
+  EXPECT_EQ(a.append("a1").outcome(), "fenced");
   EXPECT_EQ(reader.read(0).outcome(), "fenced");
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre("a0"));
 }

@@ -1,6 +1,6 @@
 // Most of a session's nodes are away while an operator tries to recover or delete it, and then
 // return to an owner that knows nothing of it (R8).
-#include "core/repair/scan/inventory.h"
+#include "core/repair/context/questions.h"
 #include "tests/scenarios/procedures.h"
 
 namespace shardkeep::sim {

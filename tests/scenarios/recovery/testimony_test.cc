@@ -33,16 +33,20 @@ wire::Mark deletion() {
   return mark;
 }
 
-// A letter for each slot: it votes, has ended its vote, is silent or is gone.
+// A letter for each slot: it votes, has ended its vote, is silent or is gone. On a disk, `w` is a
+// warm vote and `c` a cold one, and the capitals are such votes that have ended.
 Testimony said(uint64_t extent, std::string_view slots, wire::Mark highest = {}, int holding = 1) {
   Testimony testimony{.extent = extent,
-                      .slots = static_cast<int>(slots.size()),
+                      .quorum = {static_cast<int>(slots.size()), slots.size() == 14 ? 3 : 1},
                       .highest = std::move(highest),
-                      .holding_highest = holding};
+                      .holding_highest = (1U << holding) - 1};
   for (size_t slot = 0; slot < slots.size(); ++slot) {
-    testimony.voting[slot] = slots[slot] == 'v';
-    testimony.ended[slot] = slots[slot] == 'e';
-    testimony.silent[slot] = slots[slot] == 's';
+    const auto is = [&](std::string_view any) { return any.find(slots[slot]) != any.npos; };
+    testimony.voting[slot] = is("vwc");
+    testimony.ended[slot] = is("eWC");
+    testimony.silent[slot] = is("s");
+    testimony.cold[slot] = is("cC");
+    testimony.on_disk[slot] = is("wcWC");
   }
   return testimony;
 }
@@ -80,6 +84,16 @@ TEST(Testimony, DecidesARecovery) {
       {"a majority remember a deletion", {said(kOpen, "gggg", deletion(), 3)}, {Kind::kDelete}},
       {"nothing can have followed it", {said(kOpen, "eegg", deletion())}, {Kind::kDelete}},
       {"it may have failed", {said(kOpen, "eggg", deletion(), 2)}, {Kind::kCut}},
+      {"half may forget their ends", {said(kOpen, "WWgg")}, {Kind::kCut}},
+      {"a warm majority on disks", {said(kOpen, "WWWWWWWWgggggg")}, {Kind::kCut, 0, true}},
+      {"a cold majority", {said(kOpen, "WWWWWWWCCCgggg")}, {Kind::kCut}},
+      {"all but t", {said(kOpen, "CCCCCCCCCCCggg")}, {Kind::kCut, 0, true}},
+      {"a cold majority remember a deletion",
+       {said(kOpen, "CCCCCCCCCCgggg", deletion(), 10)},
+       {Kind::kCut}},
+      {"disks of a successor may forget",
+       {said(kOpen, "gggg"), said(kOther, "ssww")},
+       {Kind::kAwait, 1}},
   };
   for (const Case& each : cases) EXPECT_EQ(rule_on_recovery(each.all), each.ruling) << each.story;
 }
@@ -92,6 +106,8 @@ TEST(Testimony, DecidesADeletion) {
       {"all are silent", {said(kOpen, "ssss")}, {Kind::kAwait, 0}},
       {"a successor is silent", {said(kOpen, "gggg"), said(kOther, "sssv")}, {Kind::kAwait, 1}},
       {"it can be fenced", {said(kOpen, "gggg"), said(kOther, "ssvv")}, {Kind::kDelete}},
+      {"a cold majority is no quorum", {said(kOpen, "ccccccccccssss")}, {Kind::kAwait, 0}},
+      {"too many disks are blank", {said(kOpen, "cccccccccsgggg")}, {Kind::kDelete}},
   };
   for (const Case& each : cases) EXPECT_EQ(rule_on_deletion(each.all), each.ruling) << each.story;
 }
@@ -99,6 +115,13 @@ TEST(Testimony, DecidesADeletion) {
 TEST(Testimony, ShowsAFenceOnlyIfNoExtentCanHaveAMajority) {
   EXPECT_TRUE(are_fenced({said(kOpen, "sveg"), said(kOther, "ssee")}));
   EXPECT_FALSE(are_fenced({said(kOpen, "gggg"), said(kOther, "ssve")}));
+}
+
+TEST(Testimony, ShowsAFenceOnlyIfItHoldsAgainstDisksThatForgetTheirEnds) {
+  EXPECT_FALSE(are_fenced({said(kOpen, "WWWWWWWsssssss")}));
+  EXPECT_TRUE(are_fenced({said(kOpen, "CCCCCCCCssssss")}));
+  EXPECT_FALSE(are_fenced({said(kOpen, "gggCCCCsssssss")}));
+  EXPECT_TRUE(are_fenced({said(kOpen, "ggggCCCsssssss")}));
 }
 
 }  // namespace

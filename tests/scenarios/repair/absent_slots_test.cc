@@ -1,5 +1,7 @@
 // One of three machines is down while a session gets a new extent, and takes its slot later (R3).
 #include "core/membership/registrar.h"
+#include "sim/cluster/old_revival.h"
+#include "tests/scenarios/cold_votes/cold.h"
 #include "tests/scenarios/operated.h"
 #include "wire/reply.h"
 
@@ -22,9 +24,12 @@ class AbsentThird : public Operated {
       if (node.rack() == nodes_[2]->rack()) node.crash();
     }
   }
-  void revive_without_the_third() {
+  // The extent that the third is absent from is empty, and the other two have cold votes in it.
+  void reboot_without_the_third() {
     kill_the_third_rack();
     nodes_[2]->power_off();
+    run_for(30s);
+    ASSERT_TRUE(revive_as_an_old_release(cluster(), "s"));
     power_cycle({nodes_[0], nodes_[1]});
     run_for(30s);
     note_the_extent();
@@ -75,9 +80,9 @@ class AbsentThird : public Operated {
   wire::Extent extent_;
 };
 
-TEST_F(AbsentThird, TestifiesInPlaceOfAMachineThatHasDiedSince) {
+TEST_F(AbsentThird, VotesInPlaceOfAMachineThatHasDiedSince) {
   start_with(4 * kMiB);
-  revive_without_the_third();
+  reboot_without_the_third();
   nodes_[1]->power_off();
   nodes_[2]->power_on();
   EXPECT_EQ(resume_and_read("s"), written_["s"]);
@@ -85,9 +90,9 @@ TEST_F(AbsentThird, TestifiesInPlaceOfAMachineThatHasDiedSince) {
 
 TEST_F(AbsentThird, DoesSoAfterFurtherReboots) {
   start_with(4 * kMiB);
+  reboot_without_the_third();
   ASSERT_TRUE(resume()->truncate(0).ok());
   written_["s"].clear();
-  revive_without_the_third();
   nodes_[0]->power_off();
   nodes_[1]->power_off();
   for (int i = 0; i < 3; ++i) {
@@ -109,7 +114,7 @@ TEST_F(AbsentThird, VotesIfItHasKeptItsMemory) {
 
 TEST_F(AbsentThird, LetsMachinesTakeAnyNumberOfTurns) {
   start_with(4 * kMiB);
-  revive_without_the_third();
+  reboot_without_the_third();
   for (int off = 2; off < 9; ++off) {
     nodes_[(off + 1) % 3]->power_off();
     nodes_[off % 3]->power_on();
@@ -131,18 +136,19 @@ TEST_F(AbsentThird, HasNoVoteOnceItHasLostWhatItMayHaveVoted) {
   EXPECT_EQ(peek_at_the_third().status(), wire::Reply::WRONG_INCARNATION);
 }
 
-TEST_F(AbsentThird, DoesNotTestifyFromABlankDisk) {
+TEST_F(AbsentThird, DoesNotVoteFromABlankDisk) {
   start_with(4 * kMiB);
-  revive_without_the_third();
+  reboot_without_the_third();
   const GatePtr rolls = hold_rolls();
   nodes_[2]->power_on();
   run_for(5s);
-  EXPECT_EQ(peek_at_the_third().vote_on_disk(), wire::Reply::ON_DISK);
+  const wire::Reply taken = peek_at_the_third();
+  EXPECT_TRUE(taken.status() == wire::Reply::OK && taken.is_cold());
   nodes_[2]->power_off();
   nodes_[2]->drive().set_image({});
   nodes_[2]->power_on();
   run_for(5s);
-  EXPECT_EQ(peek_at_the_third().vote_on_disk(), wire::Reply::NOT_ON_DISK);
+  EXPECT_TRUE(says_gone(peek_at_the_third()));
 }
 
 TEST_F(AbsentThird, DoesNotTakeItsSlotAgainOnceThatIsFreed) {
@@ -175,7 +181,7 @@ TEST_F(AbsentThird, IsNotCalledGoneBeforeEtcdHasAnswered) {
 
 TEST_F(AbsentThird, MakesNoSessionLostWhileItsLastDiskIsOnlyOff) {
   start_with(4 * kMiB);
-  revive_without_the_third();
+  reboot_without_the_third();
   nodes_[0]->power_off();
   nodes_[1]->power_off();
   nodes_[1]->drive().set_image({});
@@ -188,10 +194,10 @@ TEST_F(AbsentThird, MakesNoSessionLostWhileItsLastDiskIsOnlyOff) {
   expect_intact("s");
 }
 
-// Only the third is a witness of both revivals, and it keeps nothing of the session (R18).
-TEST_F(AbsentThird, SupportsNoSecondRevivalIfEtcdLosesTheFirst) {
+// Only the third is in both quorums, and it keeps nothing of the extent (R28).
+TEST_F(AbsentThird, DoesNotReopenAnExtentIfEtcdLosesItsRoll) {
   start_with(4 * kMiB, /*nodes_per_rack=*/2);
-  revive_without_the_third();
+  reboot_without_the_third();
   nodes_[0]->power_off();
   nodes_[1]->power_off();
   nodes_[2]->power_on();
@@ -204,6 +210,7 @@ TEST_F(AbsentThird, SupportsNoSecondRevivalIfEtcdLosesTheFirst) {
   const GatePtr elsewhere =
       cluster().network().hold(requests(Request::kPing) & to({&nodes_[2]->host()}));
   nodes_[0]->power_on();
+  ASSERT_TRUE(within(2min, [&] { return open_extent(manifest("s")).id() != extent_.id(); }));
   append(1);
   ASSERT_TRUE(within(10s, [&] {
     return !nodes_[2]->server().store().find({ExtentId{extent_.id()}, 2});
@@ -215,42 +222,25 @@ TEST_F(AbsentThird, SupportsNoSecondRevivalIfEtcdLosesTheFirst) {
   nodes_[2]->power_on();
   run_for(30s);
   EXPECT_EQ(open_extent(manifest("s")).id(), extent_.id());
+  EXPECT_FALSE(resume().ok());
 }
 
-TEST_F(AbsentThird, CountsAsToldOfARevivalOnlyWithANewStamp) {
+TEST_F(AbsentThird, FreesItsSlotOnlyWithANewStamp) {
   start_with(4 * kMiB);
-  revive_without_the_third();
+  reboot_without_the_third();
+  const GatePtr rolls = hold_rolls();
   nodes_[2]->power_on();
+  run_for(5s);
+  ASSERT_EQ(peek_at_the_third().status(), wire::Reply::OK);
+  const auto holds_it = [&] {
+    return nodes_[2]->server().store().find({ExtentId{extent_.id()}, 2}) != nullptr;
+  };
+  GatePtr unstamped = cluster().network().hold(stamps_of({nodes_[2]}));
+  ASSERT_TRUE(ScriptedSession::remove(cluster().client("owner"), "s").ok());
   run_for(1min);
-  const std::string key = fmt::format("disks/{:016x}", raw(nodes_[2]->id()));
-  const auto before = copy_of_etcd(key).at(0).value;
-  Request request;
-  *request.mutable_end()->mutable_slot() = slot_ref(extent_, 2);
-  request.mutable_end()->set_recoveries(2);
-  ASSERT_TRUE(within(1s, [&] { return says_gone(ask(*nodes_[2], request)); }));
-  EXPECT_NE(copy_of_etcd(key).at(0).value, before);
-}
-
-// That release tells no slot without an incarnation, and takes none for a witness.
-TEST_F(AbsentThird, GetsNoVoteBesideANodeOfTheLastRelease) {
-  start_with(4 * kMiB);
-  for (Node* node : nodes_) node->power_off();
-  std::vector<KvWrite> record = copy_of_etcd(member_key(nodes_[2]->name()));
-  wire::Member member = *cluster().member(nodes_[2]->name());
-  member.clear_knows_absent_slots();
-  wire::Stored stored;
-  stored.set_value(member.SerializeAsString());
-  record.at(0).value = stored.SerializeAsString();
-  cluster().etcd().commit({.writes = record});
-  nodes_[0]->power_on();
-  nodes_[1]->power_on();
-  run_for(30s);
-  note_the_extent();
-  EXPECT_EQ(extent_.slots(2).holder().incarnation(), 0);
-  power_cycle({nodes_[0], nodes_[1]});
-  append(1);
-  nodes_[2]->power_on();
-  EXPECT_TRUE(within(1min, [&] { return may_stop(*nodes_[0]); }));
+  EXPECT_TRUE(holds_it());
+  unstamped = nullptr;
+  EXPECT_TRUE(within(1min, [&] { return !holds_it(); }));
 }
 
 }  // namespace

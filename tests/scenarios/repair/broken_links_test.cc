@@ -138,7 +138,6 @@ TEST_P(BrokenLinksToAllPollers, DoNotStopRepairIfTheOpenExtentNeedsTheNodesVote)
   expect_intact("critical");
 }
 
-// As with nodes of the last release.
 TEST_P(BrokenLinksToAllPollers, LoseNothingIfNoNodeHelps) {
   const GatePtr unanswered = cluster().network().hold(requests(wire::Request::kHelp));
   lose_two_racks_with_links_cut(all_but_one_or_two());

@@ -69,15 +69,19 @@ class CrawlingRepair : public testing::Test {
     return unreadable_blocks();
   }
 
-  // Every block is critical. Three racks fail, and three more a minute later.
-  int unreadable_after_three_racks_and_three(const std::function<void(Node&)>& afflict) {
+  // Every block is critical.
+  void lose_three_racks_beside_a_newcomer(const std::function<void(Node&)>& afflict) {
     start({.racks = 20, .arena_bytes = 64 * kMiB}, 40, {.critical = true});
     Node& newcomer = cluster_->add_node("new");
     cluster_->world().run_for(3s);
     for (Node& node : cluster_->nodes()) set_link(node, 125'000'000);
     afflict(newcomer);
-
     power_off(0, 3);
+  }
+
+  // Three more fail a minute later.
+  int unreadable_after_three_racks_and_three(const std::function<void(Node&)>& afflict) {
+    lose_three_racks_beside_a_newcomer(afflict);
     cluster_->world().run_for(1min);
     power_off(3, 3);
     return unreadable_blocks();
@@ -112,6 +116,27 @@ TEST_F(CrawlingRepair, NorDoesItUnderAVeryLowCap) {
   };
   for (seed_ = 1; seed_ <= 4; ++seed_)
     EXPECT_EQ(unreadable_after_three_racks_and_three(afflict), 0) << seed_;
+}
+
+// The slow node is a new holder of several sessions, and fetches for only one at a time.
+TEST_F(CrawlingRepair, NorDoesItHoldBackTheSessionsThatWaitInItsQueue) {
+  for (seed_ = 1; seed_ <= 3; ++seed_) {
+    lose_three_racks_beside_a_newcomer([this](Node& node) {
+      wire::Request request;
+      request.mutable_steer()->set_cap_bytes_per_s(4'000'000);
+      ASSERT_EQ(ask(cluster_->client("operator"), node, request).status(), wire::Reply::OK);
+      set_link(node, 125'000);
+    });
+    cluster_->world().run_for(30s);
+    uint64_t safe_from_three_racks = 0;
+    for (Node& node : cluster_->nodes()) {
+      if (!node.is_up()) continue;
+      const wire::RepairReport report = node.server().report().repair();
+      for (const auto& entry : report.margins())
+        safe_from_three_racks += entry.margin() >= 3 ? entry.blocks() : 0;
+    }
+    EXPECT_EQ(safe_from_three_racks, kSessions * 40) << seed_;
+  }
 }
 
 TEST_F(CrawlingRepair, NorDoesItUnderAnOperatorsCap) {

@@ -128,7 +128,7 @@ TEST_P(DeadRacks, KeepTheirVotesWhileTheExtentTakesWrites) {
   EXPECT_EQ(open_extent(manifest("s")).position(), 0);
 }
 
-TEST_P(DeadRacks, StopNoRevival) {
+TEST_P(DeadRacks, StopNoResumeAfterAPowerCut) {
   start_with(/*disk_bytes=*/4 * kMiB);
   leave("s", 2, 0);
   kill_racks();
@@ -140,12 +140,12 @@ TEST_P(DeadRacks, StopNoRevival) {
     ScriptedSession session = *resumed;
     append(session, 1);
   }
-  EXPECT_TRUE(manifest("s").recoveries_were_exact());
+  EXPECT_EQ(manifest("s").recoveries(), 0);
   for (Node* node : dead_) node->power_on();
   expect_the_full_tolerance();
 }
 
-TEST_P(DeadRacks, MayTakeThePlaceOfOthersInARevival) {
+TEST_P(DeadRacks, MayTakeThePlaceOfOthersAfterAPowerCut) {
   start_with(/*disk_bytes=*/4 * kMiB);
   ScriptedSession session = fill("s", 1, 0);
   kill_racks();

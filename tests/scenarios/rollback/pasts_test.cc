@@ -1,6 +1,7 @@
-// What slots know of the log before their extent lets a rollback of etcd follow revivals and
-// recoveries, and repeat drops whose notes have gone (R8).
+// What slots know of the log before their extent lets a rollback of etcd follow the revivals of
+// earlier releases and recoveries, and repeat drops whose notes have gone (R8).
 #include "core/store/storage.h"
+#include "sim/cluster/old_revival.h"
 #include "tests/scenarios/procedures.h"
 
 namespace shardkeep::sim {
@@ -60,6 +61,9 @@ class Pasts : public testing::Test {
     for (Node& node : s.nodes()) {
       if (&node != stays_off) node.power_on();
     }
+    if (revives) {
+      ASSERT_TRUE(revive_as_an_old_release(s, kName));
+    }
     owner = *s.resume("a");
     s.wait(30s);
   }
@@ -79,6 +83,7 @@ class Pasts : public testing::Test {
     EXPECT_EQ(recovered_blocks(s), written);
   }
 
+  bool revives = true;  // After a power cut. Otherwise the votes go on as cold ones.
   Scenario s;
   ScriptedSession owner = s.create("a", {.ttl = 100h});
   Texts written;
@@ -169,6 +174,17 @@ class PastsOnDisks : public Pasts {
 TEST_F(PastsOnDisks, BeatTheVoteForAWriteThatARevivalHasDiscarded) {
   leave_in_doubt([&] { return owner.append("in doubt"); }).power_on();
   s.wait(5min);
+  expect_all_writes_after_a_rollback();
+}
+
+TEST_F(PastsOnDisks, BeatTheVoteForAWriteThatColdVotesHaveDiscarded) {
+  revives = false;
+  for (const bool is_its_extents_only_one : {false, true}) {
+    if (is_its_extents_only_one) roll();
+    Node& late = leave_in_doubt([&] { return owner.append("in doubt"); });
+    if (!is_its_extents_only_one) late.power_on();
+    s.wait(5min);
+  }
   expect_all_writes_after_a_rollback();
 }
 

@@ -1,6 +1,9 @@
 // No verdict of safety rests on a hint having arrived. The sweep that makes up for lost hints is as
 // slow here as among 60,000 sessions.
+#include "core/manifests/deputies.h"
+#include "core/manifests/manifest_keys.h"
 #include "tests/scenarios/operated.h"
+#include "wire/packed.h"
 
 namespace shardkeep::sim {
 namespace {
@@ -96,6 +99,37 @@ TEST_F(MissedMove, AllowsNoStopWhileTheStewardCannotReadTheManifest) {
   EXPECT_TRUE(is_whole("s") || !may_stop(*holders("s")[0]));
   cut.reset();
   EXPECT_TRUE(within(1min, [&] { return is_whole("s") && is_called_healthy(); }));
+}
+
+// The steward is never taken for down, so only its key in etcd can tell it of the deputy's move.
+TEST_F(MissedHints, AMoveByADeputyIsRepairedAfterTheNewHoldersReboot) {
+  begin({.racks = 14, .nodes_per_rack = 3});
+  leave("s", 0, 3);
+  Request roll;
+  roll.mutable_prepare()->set_session("s");
+  roll.mutable_prepare()->set_session_id(manifest("s").id());
+  roll.mutable_prepare()->set_position(1);
+  ASSERT_EQ(ask(seed(), roll).status(), wire::Reply::OK);
+  run_for(1min);
+  wire::Manifest moved = manifest("s");
+  ASSERT_EQ(moved.extents_size(), 2);
+  wire::Holder& holder = *moved.mutable_extents(0)->mutable_slots(0)->mutable_holder();
+  Node& unknown = *std::ranges::find_if(cluster().nodes(), [&](const Node& node) {
+    return node.rack() == holder.rack() && !names("s", node);
+  });
+  holder.set_node(raw(unknown.id()));
+  pack(moved);
+  const KeySpace& keys = cluster().etcd().keys();
+  const KvPage all = keys.range({"shardkeep/", "shardkeep0"}, keys.revision());
+  const std::string key = std::ranges::find_if(all.entries, [](const KvEntry& entry) {
+                            return entry.key.ends_with(key_of("s"));
+                          })->key;
+  const std::string prefix = key.substr(0, key.size() - key_of("s").size());
+  cluster().etcd().commit({.writes = {write_of(key, moved.SerializeAsString()),
+                                      {prefix + deputy_key(steward("s").id()), ""}}});
+  ASSERT_FALSE(is_whole("s"));
+  power_cycle({&unknown});
+  EXPECT_TRUE(within(1min, [&] { return is_whole("s"); }));
 }
 
 TEST_F(MissedHints, ARecoveryWhoseNodesReadTheManifestJustBeforeItAllowsNoRebootThatLosesBlocks) {

@@ -68,13 +68,13 @@ TEST_F(TrueReports, RepairIsNotIdleWhileSessionsLackVotes) {
   EXPECT_TRUE(within(1min, [&] { return RepairTotals(report()).is_idle(); }));
 }
 
-TEST_F(TrueReports, SessionsThatAwaitTheirRevivalAreLostOnlyIfTooManyDisksAreBlank) {
+TEST_F(TrueReports, ColdSessionsAreLostOnlyIfTooManyDisksAreBlank) {
   for (const int blank : {1, 2, 3}) {
     Shape shape = three_racks();
     shape.disk_bytes = 4 * kMiB;
     start(shape);
     for (int i = 0; i < 12; ++i) leave(std::to_string(i), 1, 0);
-    const GatePtr no_revival = cluster().network().hold(requests(Request::kPrepare));
+    const GatePtr no_roll = cluster().network().hold(requests(Request::kPrepare));
     for (Node& node : cluster().nodes()) node.power_off();
     for (int i = 0; i < blank; ++i) cluster().nodes()[i].drive().set_image({});
     for (Node& node : cluster().nodes()) node.power_on();

@@ -1,4 +1,5 @@
-// A resume of a long session reads before it has listed every header (journal/takeover.md).
+// A resume of a long session reads before it has listed every header
+// (journal/decisions/log/takeover.md).
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

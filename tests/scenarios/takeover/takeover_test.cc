@@ -1,4 +1,4 @@
-// What a resume waits for before it asks for its first block (journal/takeover.md).
+// What a resume waits for before it asks for its first block (journal/decisions/log/takeover.md).
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {

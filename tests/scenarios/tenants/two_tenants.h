@@ -40,10 +40,8 @@ class TwoTenants : public testing::Test {
       if (service) return *service;
       service = guard.admit([is_node = caller.name.starts_with("node-")] { return is_node; });
       Request hello;
-      hello.mutable_hello()->set_token(*keys_.issue(caller.name == "mallory"
-                                                        ? Claims{"mallory", kMallorysQuota}
-                                                    : caller.name == "admin" ? Claims{}
-                                                                             : Claims{"acme"}));
+      hello.mutable_hello()->set_token(
+          *keys_.issue(claims_of_.try_emplace(caller.name, Claims{"acme"}).first->second));
       service->handle(hello, {}, [](const Reply&, const Bytes&) {});
       return *service;
     });
@@ -101,6 +99,7 @@ class TwoTenants : public testing::Test {
   Cluster cluster_;
   TemporaryFolder folder_;
   TokenKeys keys_;
+  std::map<std::string, Claims> claims_of_{{"mallory", {"mallory", kMallorysQuota}}, {"admin", {}}};
   std::map<Node*, std::unique_ptr<Guard>> guard_of_;
   // The node at which a caller's connection to another ends.
   std::function<Node*(const Host&, Node*)> reached_ = [](auto&, Node* dialled) { return dialled; };

@@ -28,7 +28,7 @@ Tally tally_of(Tally::Outcome outcome, Ballot promised, int holding = kMajorityO
   return {.outcome = outcome,
           .promised = promised,
           .highest = std::move(highest),
-          .holding_highest = holding,
+          .is_highest_chosen = holding >= kMajorityOfSlots,
           .untouched_ms = 1000};
 }
 
@@ -43,9 +43,9 @@ TEST(Proposer, TakesTheStepThatTheActionAndTheTallyCallFor) {
       {Touch{}, kPeek, tally_of(kMajority, kOwners), kChosen},
       {Touch{}, kPeek, tally_of(kMajority, kRivals), kPeekLater},
       {Salvage{}, kPeek, tally_of(kImpossible, kOwners), kNoMajority},
-      {Claim{kOther}, kPromise, tally_of(kMajority, kOwners), kWrite},
-      {Claim{kOther}, kPromise, tally_of(kRefused, kRivals), kTakeBallot},
-      {Claim{kOther}, kPromise, tally_of(kTooFew, kOwners), kNoMajority},
+      {Resume{kOther}, kPromise, tally_of(kMajority, kOwners), kWrite},
+      {Resume{kOther}, kPromise, tally_of(kRefused, kRivals), kTakeBallot},
+      {Resume{kOther}, kPromise, tally_of(kTooFew, kOwners), kNoMajority},
       {retake, kPromise, tally_of(kMajority, kOwners), kWrite},
       {retake, kPromise, tally_of(kMajority, kRivals, 1, others), kFenced},
       {retake, kPromise, tally_of(kRefused, kRivals, 1, others), kFenced},
@@ -53,13 +53,14 @@ TEST(Proposer, TakesTheStepThatTheActionAndTheTallyCallFor) {
       {Delete{}, kPromise, tally_of(kRefused, Ballot{UINT64_MAX}), kCannotOutbid},
       {Settle{}, kAccept, tally_of(kMajority, kOwners), kChosen},
       {Settle{}, kAccept, tally_of(kTooFew, kOwners), kNoMajority},
+      {Observe{}, kAccept, tally_of(kUnpromised, kOwners), kTakeBallot},
       {Settle{}, kAccept, tally_of(kRefused, kRivals), kTakeBallot},
       {Observe{}, kAccept, tally_of(kRefused, kRivals), kPeekLater},
   };
   for (size_t i = 0; i < cases.size(); ++i) {
     const auto& [action, round, tally, expected] = cases[i];
     Proposer proposer(action, kOwners);
-    const Move step = round == kPeek      ? proposer.after_peek(tally, kMajorityOfSlots)
+    const Move step = round == kPeek      ? proposer.after_peek(tally, {})
                       : round == kPromise ? proposer.after_promises(tally, {})
                                           : proposer.after_write(tally, tally.highest);
     EXPECT_EQ(step.kind, expected) << "case " << i;
@@ -73,7 +74,7 @@ TEST(Proposer, WritesTheHighestMarkUnderItsBallotAndChangesItOnlyIfItIsOpen) {
   // The owner that it writes, and how it closes the mark.
   const std::vector<std::tuple<Action, HandleId, wire::Mark::SequelCase>> cases{
       {Settle{}, kOwner, {}},
-      {Claim{kOther}, kOther, {}},
+      {Resume{kOther}, kOther, {}},
       {Roll{successor}, kOwner, wire::Mark::kSuccessor},
       {Delete{}, kOwner, wire::Mark::kDeletion},
       {DeleteIfUnused{seen, 1s}, kOwner, wire::Mark::kDeletion},
@@ -92,7 +93,8 @@ TEST(Proposer, WritesTheHighestMarkUnderItsBallotAndChangesItOnlyIfItIsOpen) {
     if (sequel == wire::Mark::kSuccessor) *expected.mutable_successor() = successor;
     if (sequel == wire::Mark::kDeletion) expected.set_deletion(true);
     expected.set_closed(sequel != wire::Mark::SEQUEL_NOT_SET);
-    if (!is<Claim>(action)) expected.set_tenure(raw(kOwners));
+    if (!is<Resume>(action)) expected.set_tenure(raw(kOwners));
+    if (is<Resume>(action)) expected.mutable_ownership()->set_generation(2);
     EXPECT_EQ(proposer.after_promises(promises, {}).mark.DebugString(), expected.DebugString());
 
     promises.highest.set_closed(true);
@@ -105,7 +107,7 @@ TEST(Proposer, WritesTheHighestMarkUnderItsBallotAndChangesItOnlyIfItIsOpen) {
 }
 
 TEST(Proposer, OfAResumePausesAfterEverySecondRefusal) {
-  const Action action = Claim{kOther};
+  const Action action = Resume{kOther};
   Proposer proposer(action);
   for (const Move::Kind expected : {kTakeBallot, kTakeBallotLater, kTakeBallot}) {
     EXPECT_EQ(proposer.after_promises(tally_of(kRefused, kRivals), {}).kind, expected);
@@ -116,7 +118,7 @@ TEST(Proposer, OfAReaderOvertakesOnlyARivalThatHasNotMoved) {
   const Action action = Touch{};
   Proposer proposer(action);
   const auto after_meeting = [&](Ballot rival) {
-    return proposer.after_peek(tally_of(kMajority, rival), kMajorityOfSlots).kind;
+    return proposer.after_peek(tally_of(kMajority, rival), {}).kind;
   };
   EXPECT_EQ(after_meeting(kRivals), kPeekLater);
   EXPECT_EQ(after_meeting(Ballot{300}), kPeekLater);

@@ -1,5 +1,5 @@
-// When a silent holder may be given up for dead (R11; journal/lost-verdicts.md). Each test reads a
-// bulk block that has lost two holders, so that it needs all eight of the others.
+// When a silent holder may be given up for dead (R11; journal/decisions/verdicts/lost-verdicts.md).
+// Each test reads a bulk block that has lost two holders, so that it needs all eight of the others.
 #include <deque>
 
 #include "core/manifests/announcer.h"

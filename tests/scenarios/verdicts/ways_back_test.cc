@@ -104,6 +104,7 @@ TEST_F(CompactedBlock, IsNotCalledLostWithoutItsHeadersWhileItsOwnerMayWriteItAn
 
 TEST_F(CompactedBlock, IsNotCalledLostByAHandleThatWasSalvagedDuringTheMove) {
   until_it_is_read();
+  const GatePtr holds = s.hold(requests(Request::kHold));  // So the old version is freed.
   ScriptedSession salvaged = *ScriptedSession::open(s.client("b"), kName, {.salvage = true});
   copy.reset();
   s.wait(1min);

@@ -172,7 +172,7 @@ TEST_P(FullZones, ControlAreLeftForNewZonesThatHaveRoom) {
   expect_no_loss_with({&node(4), &node(5)});
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FullZones, testing::Values(12, 20, 23));
+INSTANTIATE_TEST_SUITE_P(Seeds, FullZones, testing::Values(12, 17, 20, 23));
 
 }  // namespace
 }  // namespace shardkeep::sim

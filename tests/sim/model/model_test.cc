@@ -41,6 +41,15 @@ struct SessionModel : testing::Test {
   const CallNumber first = done(append);
 };
 
+TEST_F(SessionModel, ACommitInDoubtShowsWholeOrNotAtAll) {
+  const CallNumber last =
+      in_doubt({.kind = Kind::kCommit, .handle = owner, .parts = {overwrite, append}});
+  EXPECT_FALSE(reads({last - 1}));
+  EXPECT_FALSE(reads({first, last}));
+  EXPECT_TRUE(reads({first}));
+  EXPECT_TRUE(reads({last - 1, last}));
+}
+
 TEST_F(SessionModel, AReadMayBeOldOnlyIfItBeganBeforeTheAcknowledgement) {
   const CallNumber early = model.begin_read();
   const CallNumber second = done(overwrite);

@@ -21,6 +21,10 @@ labels:
 {{ .Values.cluster | default $name }}
 {{- end }}
 
+{{- define "shardkeep.priorityClass" -}}
+{{ .Values.priorityClassName | default (printf "shardkeep.%s.%s" .Release.Namespace .Release.Name) | quote }}
+{{- end }}
+
 {{- define "shardkeep.keptId" -}}
 {{- dig "data" "id" "" (lookup "v1" "ConfigMap" .Release.Namespace (printf "%s-id" .Release.Name)) -}}
 {{- end }}

@@ -35,9 +35,7 @@ spec:
       # Only the first container gets a token.
       automountServiceAccountToken: false
       enableServiceLinks: false
-      {{- with .Values.priorityClassName }}
-      priorityClassName: {{ . | quote }}
-      {{- end }}
+      priorityClassName: {{ include "shardkeep.priorityClass" . }}
       {{- with .Values.image.pullSecrets }}
       imagePullSecrets: {{- toYaml . | nindent 8 }}
       {{- end }}

@@ -33,6 +33,7 @@ class Health {
   bool has_departed(NodeId node) const { return membership_.find(node) == nullptr; }
   // Whether it is a member, or has only lost its address to one, and so keeps its fragments (R11).
   bool may_bring_fragments(NodeId node) const;
+  bool is_cold(const wire::Slot& slot) const;  // Its vote, as the member list has it.
   bool is_drained(NodeId node) const;
   // Whether it is drained, and a rack that was to take its place has had the time to start.
   bool has_waited_for_a_successor(NodeId node) const;
@@ -54,6 +55,9 @@ class Health {
 
   // Empty if the node's penalty is too small to matter.
   std::optional<wire::Penalty> penalty(NodeId node) const;
+  // Until when the node counts as likely to fail again. A node that has just been taken for down
+  // itself knows nobody's penalty, so it then trusts nobody.
+  std::optional<Time> unsteady_until(NodeId node) const;
   void hear(const wire::Penalty& penalty);
 
   // Avoids a node for a while, because it was full or silent when repair wanted to use it.
@@ -129,8 +133,11 @@ class Health {
   bool many_flap_ = false;
   Pending step_;
   Pending subscription_;
+  const Time started_ = now();
   Time settings_changed_at_ = now();
   Pending settings_subscription_;
+  Time returned_at_ = Time::min();
+  Pending return_subscription_;
 };
 
 }  // namespace shardkeep::repair

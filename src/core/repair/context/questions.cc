@@ -1,6 +1,7 @@
 #include "core/repair/context/questions.h"
 
 #include "core/repair/tuning.h"
+#include "wire/lineage.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
@@ -65,6 +66,20 @@ Pending ask_free_memory(RepairContext& ctx, const std::set<NodeId>& nodes,
     }
     done(free_memory);
   });
+}
+
+wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot) {
+  wire::Request request;
+  wire::Agree& adopted = *request.mutable_adopt()->mutable_slot();
+  adopted.set_extent(extent.id());
+  adopted.set_slot(slot);
+  adopted.set_session(manifest.name());
+  adopted.set_session_id(manifest.id());
+  adopted.set_position(extent.position());
+  // After a rollback of etcd, the copies may be all that is left of the extent (R8).
+  if (extent.mark().closed()) *request.mutable_adopt()->mutable_final_mark() = extent.mark();
+  describe_copy(adopted, manifest, extent);
+  return request;
 }
 
 }  // namespace shardkeep::repair

@@ -33,4 +33,7 @@ inline double share_of(const wire::Member& member, double bytes) {
   return bytes / static_cast<double>(std::max<uint64_t>(member.capacity_bytes(), 1));
 }
 
+// A request to adopt the slot, without any headers.
+wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot);
+
 }  // namespace shardkeep::repair

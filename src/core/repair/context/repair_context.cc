@@ -27,7 +27,7 @@ const HoldingView* own_slot_if_unused(const RepairContext& ctx, const wire::Exte
       own = ctx.store.find({ExtentId{open.id()}, static_cast<uint32_t>(slot)});
   }
   const bool is_unused = own && !own->state.has_vote();
-  return is_unused && votes_of(open, ctx.membership) == open.slots_size() ? own : nullptr;
+  return is_unused && votes_by_kind(open, ctx.membership).warm == open.slots_size() ? own : nullptr;
 }
 
 void learn(RepairContext& ctx, const wire::SessionView& view) {

@@ -7,6 +7,7 @@
 #include "base/runtime.h"
 #include "core/paxos/ttl.h"
 #include "wire/cluster.pb.h"
+#include "wire/fork.h"
 
 namespace shardkeep::repair {
 
@@ -25,7 +26,7 @@ inline Duration with_clock_slack(uint64_t ms) {
 inline std::optional<Duration> time_to_live(const wire::Manifest& manifest,
                                             const wire::Mark& mark = {}) {
   const uint64_t ms = ttl_of(manifest, mark).ms();
-  return ms == 0 ? std::nullopt : std::optional(with_clock_slack(ms));
+  return ms == 0 || is_retired(manifest) ? std::nullopt : std::optional(with_clock_slack(ms));
 }
 
 // How long an evictable session is safe after a use.

@@ -2,10 +2,22 @@
 
 #include "core/manifests/manifests.h"
 #include "core/paxos/mark.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
+namespace {
+
+void give_its_slot_back(Peer& peer, NodeId node, const wire::Manifest& manifest) {
+  for (const wire::Extent& extent : manifest.extents()) {
+    for (int slot = 0; slot < extent.slots_size(); ++slot) {
+      if (names(extent.slots(slot), node)) return peer.tell(adopt_request(manifest, extent, slot));
+    }
+  }
+}
+
+}  // namespace
 
 DamageReporter::DamageReporter(RepairContext& ctx) : ctx_(ctx) {
   timer_ =
@@ -72,6 +84,8 @@ bool DamageReporter::send(const std::string& session, Alert& alert) {
   if (!steward) return alert.look;
   Peer& peer = ctx_.peer(*steward);
   if (alert.tries > 0) {
+    if (has_snapshots_but_no_voter(*read->manifest, ctx_.membership))
+      give_its_slot_back(peer, *steward, *read->manifest);
     peer.tell(hint_of(read->manifest->name(), *read));
     peer.ping();  // If the link is broken, a handicap then gives the session another steward.
   }

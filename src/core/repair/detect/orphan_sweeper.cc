@@ -2,12 +2,13 @@
 
 #include <google/protobuf/util/message_differencer.h>
 
-#include "core/paxos/hearing.h"
+#include "core/paxos/snapshots.h"
 #include "core/placement/code.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/context/time_to_live.h"
 #include "core/repair/detect/loss_notes.h"
+#include "core/repair/detect/retired_recovery.h"
 #include "core/repair/tuning.h"
 #include "wire/draft.h"
 #include "wire/extent.h"
@@ -17,7 +18,7 @@ namespace {
 
 constexpr const char* kAllWiped =
     "the nodes of its open extent lost their memory or are gone, so nothing repairs it: open it "
-    "with `salvage`, or delete it";
+    "with `salvage`, `shardkeep recover` it, or delete it";
 constexpr const char* kAllDown =
     "no node of its open extent is up with its memory, so nothing repairs it: bring back those "
     "that are down, or `shardkeep forget` them";
@@ -56,10 +57,6 @@ bool OrphanSweeper::is_our_job() const {
 // Surveys wait for a sweep after a large failure, so that one begins without the usual pause.
 void OrphanSweeper::on_health() {
   const auto is_up = [this](NodeId node) { return ctx_.membership.is_up(node); };
-  for (auto& [session, known] : suspects_) {
-    if (known.may_return && awaits_only_its_revival(open_extent(*known.manifest), ctx_.membership))
-      known.lost_blocks = 0;
-  }
   if (covered_) std::erase_if(covered_->down, is_up);
   if (covering_) return void(std::erase_if(covering_->down, is_up));
   if (is_our_job() && may_have_missed_some()) then(&OrphanSweeper::begin_sweep, {});
@@ -130,22 +127,25 @@ void OrphanSweeper::list_names() {
 
 void OrphanSweeper::read_manifests() {
   if (names_.empty()) return has_more_names_ && is_our_job() ? list_names() : end_sweep();
-  const size_t batch = may_have_missed_some() ? kAwaitedOrphanSweepBatch : kOrphanSweepBatch;
-  const auto last = names_.begin() + static_cast<ptrdiff_t>(std::min(names_.size(), batch));
+  const auto batch = static_cast<ptrdiff_t>(std::min(names_.size(), kOrphanSweepBatch));
+  const auto last = names_.begin() + batch;
+  covering_->sessions += batch;
   const std::vector<std::string> names(names_.begin(), last);
   names_.erase(names_.begin(), last);
-  step_ = ctx_.manifests.get_many(names, Consistency::kAnyCopy, [this, names](const auto& reads) {
-    // Skip these until the next sweep, so that a batch that keeps failing hides none after it.
-    covering_->has_skipped_some |= !reads;
-    if (!reads) return then(&OrphanSweeper::read_manifests, kOrphanSweepTimeout);
-    for (size_t i = 0; i < names.size(); ++i) {
-      const Result<ManifestRead>& read = (*reads)[i];
-      if (read) reads_.push_back(*read);
-      if (read && !read->manifest) suspects_.erase(names[i]);  // It may be a link now (R20).
-      if (read.is(ErrorCode::kLost)) suspects_[names[i]] = {};
-    }
-    examine_next();
-  });
+  step_ = ctx_.manifests.get_many(
+      names, Consistency::kAnyCopy, [this, names, began = ctx_.now()](const auto& reads) {
+        last_read_took_ = ctx_.now() - began;
+        // Skip these until the next sweep, so that a batch that keeps failing hides none after it.
+        covering_->has_skipped_some |= !reads;
+        if (!reads) return then(&OrphanSweeper::read_manifests, kOrphanSweepTimeout);
+        for (size_t i = 0; i < names.size(); ++i) {
+          const Result<ManifestRead>& read = (*reads)[i];
+          if (read) reads_.push_back(*read);
+          if (read && !read->manifest) suspects_.erase(names[i]);  // It may be a link now (R20).
+          if (read.is(ErrorCode::kLost)) suspects_[names[i]] = {};
+        }
+        examine_next();
+      });
 }
 
 void OrphanSweeper::give_up_sweep() {
@@ -154,12 +154,15 @@ void OrphanSweeper::give_up_sweep() {
 }
 
 void OrphanSweeper::end_sweep() {
+  const Duration rest =
+      std::min(covering_->sessions * kOrphanSweepRestPerSession, kLongestOrphanSweepRest);
   if (!has_more_names_ && !covering_->has_skipped_some) covered_ = std::move(covering_);
   covering_.reset();
   read_ = {};
   ctx_.runtime.counters.add("repair.orphan_sweeps");
   const auto members = std::ssize(ctx_.membership.member_list().by_name());
-  then(&OrphanSweeper::begin_sweep, kOrphanSweepPause + kOrphanSweepPausePerMember * members);
+  then(&OrphanSweeper::begin_sweep, kOrphanSweepPause + kOrphanSweepPausePerMember * members +
+                                        (may_have_missed_some() ? 0s : rest));
 }
 
 void OrphanSweeper::examine_next() {
@@ -181,7 +184,10 @@ void OrphanSweeper::examine_next() {
     }
     return take_as_suspect();
   }
-  then(&OrphanSweeper::read_manifests, kOrphanSweepBatchPause);
+  const Duration pause = ManifestCache::pause_in_a_hurry(last_read_took_);
+  then(&OrphanSweeper::read_manifests, may_have_missed_some()
+                                           ? std::min(pause, kOrphanSweepTimeout)
+                                           : std::max(pause, kOrphanSweepBatchPause));
 }
 
 void OrphanSweeper::take_as_suspect() {
@@ -201,37 +207,8 @@ void OrphanSweeper::find_steward() {
   wire::Request request;
   request.mutable_alert()->set_session(manifest().name());
   step_ = ask(ctx_, *steward, request, kOrphanSweepTimeout, [this](const wire::Reply& reply) {
-    reply.status() == wire::Reply::OK ? conclude(/*is_lost=*/false) : ask_disks();
+    conclude(/*is_lost=*/reply.status() != wire::Reply::OK);
   });
-}
-
-// A steward that has a blank disk, or is busy, keeps no session from its revival (R18).
-void OrphanSweeper::ask_disks() {
-  if (!awaits_only_its_revival(open_extent(manifest()), ctx_.membership))
-    return conclude(/*is_lost=*/true);
-  const auto may_be_revived = [this](const Testimony& open) {
-    SlotMask witnesses = open.on_disk | open.unchecked;
-    for (int slot = 0; slot < open.slots; ++slot) {
-      const NodeId node{open_extent(manifest()).slots(slot).holder().node()};
-      if (open.silent[slot] && ctx_.membership.is_up(node)) witnesses.set(slot);
-    }
-    return open.suffice_for_revival(witnesses);
-  };
-  const auto is_enough = [may_be_revived](const Testimonies& all) {
-    return all.front().suffice_for_revival(all.front().on_disk) || !may_be_revived(all.front());
-  };
-  step_ = hear_slots(ctx_.client.peers, view_of(ctx_, read_), Asking::kHarmlessly, is_enough,
-                     [this, may_be_revived](const Testimonies& all) {
-                       may_be_revived(all.front()) ? conclude(/*is_lost=*/false) : read_again();
-                     });
-}
-
-// The disks no longer testify if the session has been revived meanwhile.
-void OrphanSweeper::read_again() {
-  step_ =
-      ctx_.manifests.get(manifest().name(), Consistency::kLinearizable, [this](const auto& now) {
-        conclude(/*is_lost=*/!now || now->changed_at == read_.changed_at);
-      });
 }
 
 void OrphanSweeper::conclude(bool is_lost) {
@@ -240,6 +217,14 @@ void OrphanSweeper::conclude(bool is_lost) {
   // alarm fires.
   suspect().lost_blocks = is_lost ? std::max(open.mark().blocks(), 1U) : 0;
   suspect().may_return = has_a_holder_down(manifest(), ctx_.membership);
+
+  if (is_lost && has_something_to_remove(manifest()))
+    ctx_.manifests.sweeper().sweep_soon(manifest().name(), /*checks_forks=*/true);
+  if (is_retired(manifest())) {
+    if (!is_lost || may_regain_a_majority(open, ctx_.membership)) return examine_next();
+    step_ = recover_retired(ctx_, manifest().name(), [this] { examine_next(); });
+    return;
+  }
 
   const std::optional<Duration> ttl = is_unpublished(manifest()) || manifest().heir() != 0
                                           ? kDraftAbandonedAfter
@@ -282,7 +267,7 @@ void OrphanSweeper::recheck_after(Duration pause) {
 }
 
 // A sweep can take minutes, and meanwhile `status` would advise deleting a session that has been
-// restored or revived. So those that it names are read again, and the next if any was cleared.
+// restored or recovered. So those that it names are read again, and the next if any was cleared.
 void OrphanSweeper::recheck_reported() {
   static_assert(kMaxTroubles <= Catalog::kMaxKeysPerGet);
   std::vector<std::string> names;

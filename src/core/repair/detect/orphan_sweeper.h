@@ -1,6 +1,6 @@
 // Finds sessions that have no steward. A steward is one of a session's own holders, so when those
 // lose their memory or are down, only etcd knows of the session. The first member that is up
-// therefore reads all manifests, slowly and repeatedly. It reports such sessions as lost, and
+// therefore reads all manifests, again and again. It reports such sessions as lost, and
 // expires those of which nothing is left. spec/expiry.pml models the expiry.
 #pragma once
 
@@ -36,7 +36,7 @@ class OrphanSweeper {
     std::shared_ptr<const wire::Manifest> manifest;  // Null if it is damaged.
     SessionId id{};
     Revision changed_at = 0;   // Of the manifest that the rest is about.
-    uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it, or will be revived.
+    uint32_t lost_blocks = 0;  // 0 if it has a steward, which reports it.
     bool may_return = false;
     std::optional<Time> idle_since;  // When its loss was proven. Nobody can have used it since.
 
@@ -47,6 +47,7 @@ class OrphanSweeper {
     std::set<NodeId> down;  // Since before the sweep began, so no session counted on them.
     std::optional<int> smallest_majority;
     bool has_skipped_some = false;
+    int64_t sessions = 0;
   };
   using Step = void (OrphanSweeper::*)();
 
@@ -60,8 +61,6 @@ class OrphanSweeper {
   void examine_next();
   void take_as_suspect();
   void find_steward();
-  void ask_disks();
-  void read_again();
   void conclude(bool is_lost);
   void on_proof(bool proven);
   void expire();
@@ -84,6 +83,7 @@ class OrphanSweeper {
   bool has_more_names_ = false;
   std::deque<std::string> names_;
   std::deque<ManifestRead> reads_;
+  Duration last_read_took_{};
   ManifestRead read_;  // The manifest that is being examined.
   Pending step_;
 

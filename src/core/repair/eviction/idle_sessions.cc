@@ -11,7 +11,7 @@ void IdleSessions::on_manifest(const std::string& session) {
   const ManifestRead* read = ctx_.cache.find(session);
   if (read && !read->manifest) {
     if (IdleSession* idle = find(session)) idle->is_deleted = true;
-  } else if (read && read->manifest->evictable()) {
+  } else if (read && read->manifest->evictable() && !is_retired(*read->manifest)) {
     IdleSession& idle = sessions_[session];
     idle.is_deleted = false;
     note_mark(*read->manifest, idle);
@@ -54,7 +54,7 @@ void IdleSessions::note_mark(const wire::Manifest& manifest, IdleSession& idle) 
     // If a deletion counted as a use, this node would pick another session in this one's place.
     const bool is_same =
         mark.ballot() == idle.mark.ballot() && length_of(mark) == length_of(idle.mark);
-    if (is_same || mark.deletion()) return;
+    if (is_same || ends_the_session(mark)) return;
   }
   idle = {.id = SessionId{manifest.id()}, .open = open, .mark = mark, .since = ctx_.now()};
 }

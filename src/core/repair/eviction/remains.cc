@@ -5,10 +5,19 @@
 #include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
 #include "wire/extent.h"
+#include "wire/fork.h"
+#include "wire/quorum.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
 namespace {
+
+// What an extent may still have.
+struct Left {
+  Quorum quorum;
+  Votes votes;
+  int whole = 0;  // Votes, including those that only testify for an exact recovery (R27).
+};
 
 class DeleteRemains : public Operation {
  public:
@@ -27,13 +36,14 @@ class DeleteRemains : public Operation {
   }
 
   void add_questions(const wire::Extent& extent) {
-    losses_to_prove_[extent.id()] = extent.slots_size() - majority_of(extent) + 1;
-    blanks_to_prove_[extent.id()] = static_cast<int>(extent.code().tolerance()) + 1;
+    Left& left = left_[extent.id()] = {
+        .quorum = quorum_of(extent), .votes = {extent.slots_size()}, .whole = extent.slots_size()};
     for (int slot = 0; slot < extent.slots_size(); ++slot) {
       const NodeId node{extent.slots(slot).holder().node()};
       if (ctx_.manifests.departures().has_left(node, read_.changed_at)) {
-        --losses_to_prove_[extent.id()];
-        --blanks_to_prove_[extent.id()];
+        --left.votes.warm;
+        --left.whole;
+        continue;
       }
       if (!ctx_.membership.is_up(node)) continue;
       wire::Request request;
@@ -45,14 +55,18 @@ class DeleteRemains : public Operation {
 
   void judge(const Replies& replies) {
     for (size_t i = 0; i < replies.size(); ++i) {
-      if (!says_gone(replies[i])) continue;
-      const uint64_t extent = questions_[i].second.peek().slot().extent();
-      --losses_to_prove_[extent];
-      if (replies[i].vote_on_disk() == wire::Reply::NOT_ON_DISK) --blanks_to_prove_[extent];
+      const wire::Reply& reply = replies[i];
+      Left& left = left_.at(questions_[i].second.peek().slot().extent());
+      if (says_gone(reply) || reply.is_cold()) --left.votes.warm;
+      if (!says_gone(reply) && reply.is_cold()) ++left.votes.cold;
+      if (says_gone(reply) && reply.vote_on_disk() == wire::Reply::NOT_ON_DISK) --left.whole;
     }
-    for (const auto& [extent, losses] : losses_to_prove_) {
-      if (losses > 0 || blanks_to_prove_[extent] > 0) return end(false);
+    for (const auto& [extent, left] : left_) {
+      if (left.quorum.is_met_by(left.votes) || left.whole >= left.quorum.all_but_t())
+        return end(false);
     }
+    // An heir would get the name even if it has lapsed, so the replacement is settled first (R20).
+    if (read_.manifest->heir() != 0) return end(false);
     const auto edit = [this](const wire::Manifest& latest) {
       const bool is_same =
           google::protobuf::util::MessageDifferencer::Equals(latest, *read_.manifest);
@@ -60,7 +74,9 @@ class DeleteRemains : public Operation {
     };
     step_ = ctx_.manifests.update(
         read_.manifest->name(), SessionId{read_.manifest->id()}, edit, Urgency::kForeground,
-        [this](const auto& outcome) { end(outcome && !outcome->now.manifest); });
+        [this](const auto& outcome) {
+          end(outcome && (!outcome->now.manifest || is_retired(*outcome->now.manifest)));
+        });
   }
 
   void end(bool is_deleted) {
@@ -71,9 +87,7 @@ class DeleteRemains : public Operation {
   RepairContext& ctx_;
   const ManifestRead read_;
   std::function<void(const Status&)> done_;
-  std::map<uint64_t, int> losses_to_prove_;  // By extent.
-  std::map<uint64_t, int>
-      blanks_to_prove_;  // Losses that no disk makes up for, so that no revival can come.
+  std::map<uint64_t, Left> left_;  // By extent.
   Questions questions_;
   Pending step_;
 };

@@ -1,7 +1,9 @@
 #include "core/repair/plan/gc_plan.h"
 
 #include "base/check.h"
+#include "core/catalog/fleet_pace.h"
 #include "core/paxos/mark.h"
+#include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -32,13 +34,31 @@ void release(RepairContext& ctx, const ExtentState& state, const NodeInventory& 
   ctx.runtime.counters.add("repair.releases");
 }
 
-void note_surplus(const ExtentState& state, const LiveRecord& record, TaskList& task_list) {
-  SlotMask slots = surplus_of(record.held, record.wanted, state.staying);
+// A rack that has just come back may fail again, and what has been rebuilt in its place would then
+// be rebuilt at every flap. So its fragments make no others surplus yet.
+SlotMask steady_slots(const Planning& planning, const LiveRecord& record) {
+  const auto& [ctx, scan, state, plan, task_list] = planning;
+  SlotMask steady = state.staying;
+  for (int slot = 0; slot < record.wanted; ++slot) {
+    const std::optional<Time> ends =
+        ctx.health.unsteady_until(state.contents.slots[slot].holder.node);
+    if (!ends || !record.held[slot]) continue;
+    steady.reset(slot);
+    plan.tidy_by(*ends + place_within(kPenaltyHalfLife, scan.manifest.id()));
+  }
+  return steady;
+}
+
+void note_surplus(const Planning& planning, const LiveRecord& record) {
+  const ExtentState& state = planning.state;
+  if (surplus_of(record.held, record.wanted, state.staying).none()) return;
+  const SlotMask staying = steady_slots(planning, record);
+  SlotMask slots = surplus_of(record.held, record.wanted, staying);
   for (int slot = 0; slot < state.width() && slots.any(); ++slot) {
     if (state.contents.slots[slot].incoming) slots.reset(slot);
   }
   if (slots.any()) {
-    task_list.surpluses.push_back({state.id, record.id, record.wanted, slots, state.staying});
+    planning.task_list.surpluses.push_back({state.id, record.id, record.wanted, slots, staying});
   }
 }
 
@@ -52,16 +72,17 @@ void plan_gc(const Planning& planning, const Step& step) {
     if (state.contents.runs.excludes_for_good(state.mark, record.id)) {
       garbage.abandoned.push_back(record);
     } else if (!state.includes(record.id)) {
-      plan.has_orphans |= record.id.number >= length_of(state.mark) && record.headers().any();
+      if (scan.knows_the_end && record.id.number >= length_of(state.mark) && record.headers().any())
+        plan.orphans_end = std::max(plan.orphans_end, record.id.number + 1);
     } else if (state.blocks.has_gap()) {
       continue;  // Only a table without gaps shows what is superseded.
     } else if (const auto live = state.if_live(record)) {
-      note_surplus(state, *live, task_list);
+      note_surplus(planning, *live);
     } else if (record.header->has_block() && record.fragments().any()) {
       garbage.superseded.push_back(record);
     }
   }
-  if (!scan.may_free || (garbage.abandoned.empty() && garbage.superseded.empty())) return;
+  if (!scan.knows_the_end || (garbage.abandoned.empty() && garbage.superseded.empty())) return;
   const uint32_t recoveries = scan.manifest.recoveries();
   for (const auto& [holder, incoming] : state.contents.slots) {
     release(ctx, state, holder, garbage, recoveries);

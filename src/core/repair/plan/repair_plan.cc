@@ -34,7 +34,7 @@ class RebuildPlanner : Planning {
         plan_copies(record, record.fragments(), index);
         continue;
       }
-      if (state.mark.unchanged_below() < scan.blocks.size())
+      if (state.mark.unchanged_below() < scan.blocks.size() || scan.blocks.is_forkable())
         scan.blocks.count_header(state.margin_of(record.headers(), 1));
       if (const auto live = state.if_live(record)) plan_block(*live, index);
     }
@@ -74,8 +74,12 @@ class RebuildPlanner : Planning {
     const int missing = record.missing();
     // Surplus fragments do not count, because this pass may free them.
     const int margin = std::min(record.margin, record.wanted - state.k());
-    scan.blocks.count(record.header->block().index(), margin, margin >= 0 && missing > 0);
-    const bool is_in_window = scan.blocks.is_in_window(record.header->block().index());
+    const bool is_current = scan.blocks.is_current(state.id, *record.header);
+    const bool is_degraded = margin >= 0 && missing > 0;
+    is_current ? scan.blocks.count(record.header->block().index(), margin, is_degraded)
+               : scan.blocks.count_shared(state.id, record.id.number, margin, is_degraded);
+    const bool is_in_window =
+        is_current && scan.blocks.is_in_window(record.header->block().index());
     if (is_in_window && is_protected(record))
       scan.blocks.note_protected(record.header->block().index());
     task_list.live_bytes += record.header->block().size();

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "coding/reed_solomon.h"
+#include "core/repair/context/questions.h"
 #include "core/repair/tuning.h"
 #include "core/stripe/gather.h"
 

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "core/membership/voter.h"
 #include "core/repair/context/questions.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/rebuild/manifest_changes.h"
 #include "core/repair/tuning.h"
+#include "wire/quorum.h"
 #include "wire/reply.h"
 
 namespace shardkeep::repair {
@@ -75,22 +77,22 @@ Pending find_helper(RepairContext& ctx, const std::set<NodeId>& missed,
 // Without a lost vote, the next extent might be no better, and would be rolled again.
 bool could_roll(RepairContext& ctx, const Helper& helper, const wire::Extent& open,
                 const std::set<NodeId>& missed) {
-  int votes = 0;
+  Votes votes;
   bool has_lost_a_vote = false;
   bool is_of_use = false;
   for (const wire::Slot& slot : open.slots()) {
     const NodeId node{slot.holder().node()};
-    const KnownMember* known = ctx.membership.find(node);
-    if (!known || known->member().incarnation() != slot.holder().incarnation()) {
+    const KnownMember* known = voter_of(slot, ctx.membership);
+    if (!known) {
       has_lost_a_vote = true;
     } else if (!known->up) {
       has_lost_a_vote |= ctx.health.grace_ends(node, 0).value_or(Time::max()) <= ctx.now();
     } else if (!missed.contains(node) || helper.reaches.contains(node)) {
       is_of_use |= helper.reaches.contains(node);
-      ++votes;
+      votes.add(ctx.health.is_cold(slot));
     }
   }
-  return has_lost_a_vote && is_of_use && votes >= majority_of(open) &&
+  return has_lost_a_vote && is_of_use && quorum_of(open).is_met_by(votes) &&
          ctx.health.has_racks_for_an_extent(/*may_crowd_a_zone=*/true);
 }
 

@@ -10,7 +10,8 @@
 namespace shardkeep::repair {
 
 inline bool has_a_window(const wire::Manifest& manifest) {
-  return manifest.critical_first() > 0 || manifest.critical_last() > 0;
+  return (manifest.critical_first() > 0 || manifest.critical_last() > 0) &&
+         !manifest.has_forkable();
 }
 
 // Ends with whether a majority has the notice, and the session still had `blocks` blocks after

@@ -9,7 +9,8 @@ struct RepairTaskResults {
   size_t done = 0;
   size_t failed = 0;
   bool met_full_node = false;
-  bool has_left_some = false;  // They were not sent.
+  bool has_left_some = false;                // They were not sent.
+  std::set<std::pair<ExtentId, int>> slots;  // That have been asked to store something.
 
   bool is_complete() const { return failed == 0 && !met_full_node && !has_left_some; }
 };

@@ -22,6 +22,7 @@ class Trim : public Operation {
         surpluses_(std::move(surpluses)),
         began_(ctx.now()),
         done_(std::move(done)) {
+    check(!surpluses_.empty() && stamp_ != 0, "a trim has work, and a stamp that can void it");
     verify([this] {
       verified_.front().extents.front().extent.mark().closed() ? ask_catalog() : ask_slots();
     });

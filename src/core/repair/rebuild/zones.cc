@@ -120,6 +120,7 @@ class SpreadOverZones : public Operation {
       : ctx_(ctx),
         topology_(ctx.health.topology()),
         view_(std::move(view)),
+        loads_(loads),
         done_(std::move(done)) {
     const uint64_t salt = ctx.runtime.random.next();
     targets_ = draw_targets(ctx, *topology_, view_.manifest(), salt);
@@ -136,17 +137,21 @@ class SpreadOverZones : public Operation {
 
  private:
   // A target must have room for new data afterwards, so that its reserve is left for repair.
+  bool has_room_for(uint64_t bytes, NodeId node) const {
+    const KnownMember* known = ctx_.membership.find(node);
+    const auto free = free_memory_.find(node);
+    return known && free != free_memory_.end() && free->second.bytes >= bytes &&
+           has_room(free->second.bytes - bytes, known->member().capacity_bytes());
+  }
+
   void on_free_memory(const FreeMemoryByNode& free_memory, uint64_t most_bytes) {
-    const auto lacks_room = [&](const Target& target) {
-      const KnownMember* known = ctx_.membership.find(target.node);
-      const auto free = free_memory.find(target.node);
-      return !known || free == free_memory.end() || free->second.bytes < most_bytes ||
-             !has_room(free->second.bytes - most_bytes, known->member().capacity_bytes());
-    };
-    std::erase_if(targets_, lacks_room);
-    std::erase_if(hosts_, lacks_room);
+    free_memory_ = free_memory;
+    std::erase_if(hosts_, [&](const Target& host) { return !has_room_for(most_bytes, host.node); });
     const ZoneUse open(*topology_, open_extent(view_.manifest()));
-    const bool could_move = open.slot_to_move() && target_for(open);
+    const bool could_move =
+        open.slot_to_move() && std::ranges::any_of(targets_, [&](auto& target) {
+          return open.could_use(*target.rack) && has_room_for(most_bytes, target.node);
+        });
     if (!could_move && !must_leave_open_extent(ctx_, view_.manifest())) return begin_moves();
     step_ = roll(ctx_, view_, {}, {}, [this](const Status& status) {
       const ManifestRead* read = ctx_.cache.find(view_.manifest().name());
@@ -157,10 +162,23 @@ class SpreadOverZones : public Operation {
   }
 
   // The first that will do, so that all extents move to the same few racks.
-  const KnownMember* target_for(const ZoneUse& use) const {
-    const auto found = std::ranges::find_if(
-        targets_, [&](const Target& target) { return use.could_use(*target.rack); });
-    return found == targets_.end() ? nullptr : ctx_.membership.find(found->node);
+  // It needs room for all that the source has in crowded extents, which is set aside once. Even a
+  // spare slot is of no use on a node that has no room for one fragment.
+  const KnownMember* take_target(const ZoneUse& use, NodeId source) {
+    uint64_t bytes = 0;
+    for (const auto& [node, load] : loads_) {
+      bytes = std::max(bytes, load.crowded_bytes / (node == source ? 1 : load.records));
+    }
+    for (const Target& target : targets_) {
+      if (!use.could_use(*target.rack)) continue;
+      if (!set_aside_.contains({source, target.node})) {
+        if (!has_room_for(bytes, target.node)) continue;
+        set_aside_.emplace(source, target.node);
+        free_memory_.at(target.node).bytes -= bytes;
+      }
+      return ctx_.membership.find(target.node);
+    }
+    return nullptr;
   }
 
   void begin_moves() {
@@ -178,7 +196,8 @@ class SpreadOverZones : public Operation {
   bool begin_a_move(wire::Extent& extent) {
     const ZoneUse use(*topology_, extent);
     const std::optional<int> slot = use.slot_to_move();
-    const KnownMember* target = slot ? target_for(use) : nullptr;
+    const KnownMember* target =
+        slot ? take_target(use, NodeId{extent.slots(*slot).holder().node()}) : nullptr;
     if (!target) return false;
     name_incoming(*extent.mutable_slots(*slot), target->member(), ctx_.runtime.random);
     extent.mutable_slots(*slot)->set_balances(true);
@@ -198,6 +217,9 @@ class SpreadOverZones : public Operation {
   RepairContext& ctx_;
   const std::shared_ptr<const Topology> topology_;
   wire::SessionView view_;
+  const Loads loads_;
+  FreeMemoryByNode free_memory_;
+  std::set<std::pair<NodeId, NodeId>> set_aside_;  // For a source, on a target.
   std::vector<Target> targets_;
   std::vector<Target> hosts_;
   std::function<void()> done_;

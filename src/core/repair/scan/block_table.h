@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/sparse_array.h"
+#include "core/repair/scan/shared_records.h"
 #include "core/session/records/block_class.h"
 #include "wire/extent.h"
 
@@ -39,18 +40,32 @@ class BlockTable {
   void resize(uint32_t blocks);
   void set_window(WindowSize window) { window_ = window; }
 
+  // Before anything is learned. `mark` is that of the open extent, from which the walk goes back.
+  void begin(const wire::Manifest& manifest, const wire::Mark& mark);
+  // Before the older records of each extent.
+  void enter_older(uint64_t position, const KeptRecords::IsInLog& is_in_log);
   // These take records that are in the log.
   void learn_older(ExtentId extent, const wire::RecordHeader& header);
   void learn_newer(ExtentId extent, const wire::RecordHeader& header);
-  // Notes that the next older record is missing. It may have overwritten any block from
-  // `lowest_block` on that is learned after this.
-  void note_gap(uint32_t lowest_block);
+  // Notes that the next older records are missing, down to `number`. They may have overwritten any
+  // block from `lowest_block` on that is learned after this.
+  void note_gap(uint32_t lowest_block, uint32_t number = 0);
   bool has_gap() const { return hidden_from_.has_value(); }
-  // The blocks that have no record, or whose current one may be in a gap.
-  uint32_t untraced_blocks() const { return size_ - certain_blocks_; }
+  bool has_a_truncation() const { return has_a_truncation_; }  // Among the older records.
+  // The blocks that have no record, or whose current one may be in a gap. Inherited ones are their
+  // ancestor's concern (F5). What a gap hides of snapshots counts as one block.
+  uint32_t untraced_blocks() const;
+
+  // Of a forkable session: the records that only the horizon keeps (F2). The bytes are estimates.
+  bool has_superseded_records() const { return superseded_ > 0; }
+  uint64_t superseded_bytes() const { return superseded_ * mean_bytes(); }
+  uint64_t bytes() const { return certain_blocks_ * mean_bytes(); }
+  bool is_forkable() const { return shared_.has_value(); }
 
   // The latest record known for the block.
   std::optional<Place> place_of(uint32_t index) const;
+  bool is_current(ExtentId extent, const wire::RecordHeader& header) const;
+  // The same, unless the session is forkable (F2).
   bool is_live(ExtentId extent, const wire::RecordHeader& header) const;
   bool is_critical(uint32_t index) const;
   bool is_in_window(uint32_t index) const {
@@ -59,6 +74,8 @@ class BlockTable {
 
   // Counts a block that has a record. A margin below 0 means that it is lost.
   void count(uint32_t index, int margin, bool degraded);
+  // The same for a live record that is not current. It counts only if a snapshot has it.
+  void count_shared(ExtentId extent, uint32_t number, int margin, bool degraded);
   // Counts a header that is in the log, whether or not its record is live.
   void count_header(int margin);
   // The counts exclude untraced blocks.
@@ -85,7 +102,11 @@ class BlockTable {
   static_assert(sizeof(Entry) == 8);
 
   void set_record(Entry& entry, ExtentId extent, uint32_t number, bool certain);
-  void add_to_counts(const Entry& entry, int times);
+  template <typename Counted>
+  void add_to_counts(const Counted& entry, int times);
+  void weigh(const wire::RecordHeader& header);
+  uint64_t mean_bytes() const { return weighed_bytes_ / std::max<uint64_t>(weighed_, 1); }
+  uint32_t inherited_between(uint32_t from, uint32_t end) const;
 
   uint32_t size_ = 0;
   WindowSize window_;
@@ -93,7 +114,14 @@ class BlockTable {
   std::vector<ExtentId> extents_;
   std::optional<uint32_t> hidden_from_;  // The lowest block that a gap may have written.
   uint32_t certain_blocks_ = 0;
+  bool has_a_truncation_ = false;
   BlockCounts counts_;
+  uint32_t inherited_ = 0;
+  std::optional<SharedRecords> shared_;
+  bool hides_a_snapshots_block_ = false;
+  uint64_t superseded_ = 0;
+  uint64_t weighed_ = 0;
+  uint64_t weighed_bytes_ = 0;
 };
 
 }  // namespace shardkeep::repair

@@ -110,7 +110,7 @@ struct ExtentState {
   SlotMask owed_header(const ListedRecord& record) const;
   // Whether something is lost of which silent nodes may still have enough to bring it back.
   bool needs_silent_nodes() const;
-  // Empty unless the record, which is in the log, is the latest for its block.
+  // Empty unless the record, which is in the log, is the latest for its block, or F2 keeps it.
   std::optional<LiveRecord> if_live(const ListedRecord& record) const;
 
   // The inputs of `still_needed` for the record, and its answer for both header and fragments.

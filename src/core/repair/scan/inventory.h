@@ -15,6 +15,7 @@
 #include "core/flow/slots.h"
 #include "core/paxos/runs.h"
 #include "core/repair/context/repair_context.h"
+#include "core/repair/scan/kept_listings.h"
 
 namespace shardkeep::repair {
 
@@ -95,6 +96,7 @@ class ExtentInventory {
 struct Inventory {
   std::vector<ExtentInventory> extents;  // In the manifest's order.
   std::unique_ptr<google::protobuf::Arena> headers;
+  bool has_kept_listings = false;  // Their slots have not been stamped.
 
   // The number of records of each extent, as `in_steps` takes them.
   std::vector<size_t> sizes() const;
@@ -109,6 +111,8 @@ struct ListingOptions {
   bool verify = false;  // They report a fragment only if it matches its checksum.
   bool adopt =
       true;  // Incoming nodes first adopt their slots, unless this pass has had them do so.
+  KeptListings* kept =
+      nullptr;  // It answers in the nodes' place if it can, and gets what they say.
 };
 
 // Nodes in `silent` are not asked, and
@@ -119,8 +123,5 @@ struct ListingOptions {
                                      std::set<NodeId>& silent, std::function<void(Inventory)> done);
 
 wire::Slot unreversed(wire::Slot slot);
-
-// A request to adopt the slot, without any headers.
-wire::Request adopt_request(const wire::Manifest& manifest, const wire::Extent& extent, int slot);
 
 }  // namespace shardkeep::repair

@@ -98,11 +98,18 @@ Pending learn_older(RepairContext& ctx, LogSummary& summary, const Inventory& in
   auto work = [&, learned_from = uint32_t{0}](const Step& step) mutable {
     const ExtentInventory& contents = inventory.extents[inventory.extents.size() - 1 - step.list];
     const wire::Mark& mark = mark_of(contents.extent, open);
-    if (step.begin == 0) learned_from = length_of(mark);
+    if (step.begin == 0) {
+      learned_from = length_of(mark);
+      summary.blocks.enter_older(contents.extent.position(), [&](const wire::Mark& earlier) {
+        const RecordId last{length_of(earlier) - 1, Ballot{earlier.last_run().ballot()}};
+        return contents.runs.includes(mark, last);
+      });
+    }
     for (size_t i = step.begin; i < step.end; ++i) {
       const ListedRecord record = contents.at(contents.size() - 1 - i);
       if (!contents.runs.includes(mark, record.id)) continue;
-      if (record.id.number + 1 != learned_from) summary.blocks.note_gap(mark.unchanged_below());
+      if (record.id.number + 1 != learned_from)
+        summary.blocks.note_gap(mark.unchanged_below(), record.id.number + 1);
       learned_from = record.id.number;
       summary.blocks.learn_older(ExtentId{contents.extent.id()}, *record.header);
     }

@@ -12,8 +12,6 @@ constexpr const char* kEndLost =
     "unknown: open it with `salvage`, `shardkeep recover` it, or delete it";
 constexpr const char* kEndUnreachable =
     "most nodes of its open extent do not answer: bring them back";
-constexpr const char* kUnrevived =
-    "it is on its nodes' disks, and its revival needs etcd and racks with room for a new extent";
 constexpr const char* kBlind =
     "some of its nodes are up, but do not answer its steward: check the network between them";
 
@@ -43,6 +41,7 @@ void SessionCondition::on_scan(const ScanFindings& found, const RepairPlan& plan
     blocks_ = found.blocks;
     lost_blocks_ = found.blocks.lost + (found.may_lack_records ? found.untraced_blocks : 0);
   }
+  check(changes_repaired_ <= changes_scanned_, "no session counts as repaired without a scan");
 }
 
 void SessionCondition::on_full_scan(const ScanFindings& found, const RepairPlan& plan) {
@@ -63,7 +62,6 @@ void SessionCondition::on_full_scan(const ScanFindings& found, const RepairPlan&
 
 void SessionCondition::on_unknown_end(const ScanFindings& found) {
   const bool is_lost = end_ == LogEndState::kLost;
-  if (!is_lost && found.awaits_its_revival) return set_obstacle(kUnrevived);
   obstacle_ = is_lost ? kEndLost : kEndUnreachable;
   // The length may never have been known here. Report at least one block, so that the alarm fires.
   if (is_lost || found.has_lost_most_voters)

@@ -34,7 +34,6 @@ struct ScanFindings {
   // What the member list says of the open extent.
   bool is_crowded = false;
   bool has_a_majority = true;
-  bool awaits_its_revival = false;
   bool has_lost_most_voters = false;
 };
 

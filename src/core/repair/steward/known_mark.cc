@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/repair/tuning.h"
 #include "wire/extent.h"
+#include "wire/fork.h"
 
 namespace shardkeep::repair {
 namespace {
@@ -28,8 +30,8 @@ void KnownMark::set(ExtentId extent, const wire::Mark& chosen, Time now) {
 
 bool KnownMark::follow(const wire::Accept& accept, Time now) {
   const wire::Mark& next = accept.mark();
-  if (ExtentId{accept.slot().extent()} != extent_ || next.closed() || !precedes(mark_, next) ||
-      orphans_since_ || next.ttl().serial() != mark_.ttl().serial() ||
+  if (ExtentId{accept.slot().extent()} != extent_ || next.closed() || ends_the_session(next) ||
+      !precedes(mark_, next) || orphans_since_ || next.ttl().serial() != mark_.ttl().serial() ||
       next.ttl().ms() != mark_.ttl().ms()) {
     return false;
   }
@@ -48,8 +50,10 @@ bool KnownMark::follow(const wire::Accept& accept, Time now) {
   return true;
 }
 
-void KnownMark::note_orphans(bool has_some, Time now) {
-  orphans_since_ = since(has_some, orphans_since_, now);
+void KnownMark::note_orphans(uint32_t end, Time now) {
+  if (end > std::exchange(orphans_end_, end)) orphans_since_.reset();
+  orphans_since_ = since(end > 0, orphans_since_, now);
+  are_orphans_old_ = orphans_since_ && now - *orphans_since_ >= kOrphanGrace;
 }
 
 void KnownMark::note_successor(bool is_reserved, Time now) {

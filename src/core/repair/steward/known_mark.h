@@ -25,10 +25,12 @@ class KnownMark {
   Time used_at() const { return used_at_; }
   void on_touch(Time now) { used_at_ = now; }
 
-  // Since when records have been outside the log, and the manifest has had a successor.
+  // Since when the same records have been outside the log, and the manifest has had a successor.
   std::optional<Time> orphans_since() const { return orphans_since_; }
   std::optional<Time> reserved_since() const { return reserved_since_; }
-  void note_orphans(bool has_some, Time now);
+  void note_orphans(uint32_t end, Time now);
+  // Whether a look after kOrphanGrace has found no new ones. A large commit may take longer (R21).
+  bool are_orphans_abandoned() const { return orphans_since_ && are_orphans_old_; }
   void note_successor(bool is_reserved, Time now);
 
   // A repair does not look again at an extent that it has found empty and sound, until there is
@@ -43,6 +45,8 @@ class KnownMark {
   wire::Mark mark_;
   Time used_at_{};
   std::optional<Time> orphans_since_;
+  uint32_t orphans_end_ = 0;
+  bool are_orphans_old_ = false;
   std::optional<Time> reserved_since_;
   uint64_t news_ = 1;
   uint64_t news_when_empty_ = 0;

@@ -7,9 +7,11 @@ using enum NextStep;
 NextStep after_scan(const Situation& now, const RepairPlan& plan) {
   const bool would_wait = plan.roll || !plan.changes.empty() || now.is_before_turn;
   if (would_wait && now.is_full && now.window_goes_first) return kProtectWindow;
+  if (would_wait && now.is_full && plan.has_work && now.spares_go_first) return kUseSpares;
   if (plan.has_work && now.is_before_turn) return kAwaitTurn;
   if (!now.is_full) return plan.has_work ? kLeaveToFullPass : kEnd;
   if (now.helper_could_roll) return kRollThroughHelper;
+  if (would_wait && plan.has_work && now.others_go_first) return kGiveWay;
   if (plan.roll) return now.roll_may_wait ? kRollGently : kRoll;
   return plan.changes.empty() ? kKeepManifest : kSwap;
 }

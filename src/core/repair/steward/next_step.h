@@ -21,11 +21,17 @@ struct Situation {
   // Only for `after_scan`.
   bool helper_could_roll = false;
   bool roll_may_wait = false;  // Repair gives way to working sessions, and this one has a margin.
+  // Blocks lack fragments that spare slots may take, and a change of the manifest would have to
+  // wait, or would hold up other sessions that lack some too.
+  bool spares_go_first = false;
+  bool others_go_first = false;  // They lack fragments, and this session does not.
 };
 
 enum class NextStep : uint8_t {
   kProtectWindow,  // Plan again without etcd, which may not answer, because an owner is waiting.
+  kUseSpares,      // The same, because blocks are.
   kAwaitTurn,
+  kGiveWay,
   kLeaveToFullPass,
   kRollThroughHelper,
   kRollGently,  // At the session's own time within a period.

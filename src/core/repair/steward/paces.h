@@ -18,24 +18,41 @@ class RollPace {
   // When a roll that gives way to working sessions is due. The first time that is offered holds
   // until there is nothing left to do, so further passes cannot put it off.
   Time gentle_roll_at(Time offered) { return *(gentle_at_ = gentle_at_.value_or(offered)); }
-  void on_nothing_to_do() { gentle_at_.reset(); }
+  // A session gives way to those that lack fragments only once, so that it cannot starve.
+  bool may_give_way() const { return !has_given_way_; }
+  void on_given_way() { has_given_way_ = true; }
+  void on_nothing_to_do() {
+    gentle_at_.reset();
+    has_given_way_ = false;
+  }
 
  private:
   int in_a_row_ = 0;
+  bool has_given_way_ = false;
   std::optional<Time> gentle_at_;
 };
 
 // The other zones may be full, and a roll may crowd a zone again, so further tries come ever later.
 class SpreadPace {
  public:
-  bool is_due(Time now) const { return tries_ == 0 || next_try_ <= now; }
+  bool is_due(Time now) const { return next_try_ <= now; }
   Time next_try() const { return next_try_; }
-  void on_try(Time now) { next_try_ = now + kSpreadBackoff.delay(tries_++); }
-  void on_needless() { tries_ = 0; }
+  // A try that is due first gets its place among those of the steward's other sessions.
+  bool has_a_place() const { return has_a_place_; }
+  void set_place(Time time) {
+    next_try_ = time;
+    has_a_place_ = true;
+  }
+  void on_try(Time now) {
+    next_try_ = now + kSpreadBackoff.delay(tries_++);
+    has_a_place_ = false;
+  }
+  void on_needless() { *this = {}; }
 
  private:
   int tries_ = 0;
-  Time next_try_{};
+  bool has_a_place_ = false;
+  Time next_try_ = Time::min();
 };
 
 }  // namespace shardkeep::repair

@@ -1,5 +1,6 @@
 #include "core/repair/steward/pass_queue.h"
 
+#include "base/check.h"
 #include "core/repair/tuning.h"
 
 namespace shardkeep::repair {
@@ -28,6 +29,9 @@ void PassQueue::remove(std::string_view session) {
 }
 
 std::optional<std::string_view> PassQueue::take_due() {
+  check(due_by_rank_.size() == due_by_age_.size() &&
+            places_.size() == waiting_.size() + due_by_age_.size(),
+        "each session waits or is due, and none is forgotten");
   if (due_by_age_.empty()) return std::nullopt;
   const std::string_view oldest = due_by_age_.begin()->second;
   const std::string_view next =

@@ -25,6 +25,10 @@ class PassQueue {
   std::string_view first_waiting() const { return waiting_.begin()->second; }
 
   size_t due() const { return due_by_age_.size(); }
+  // The lowest of those that are due.
+  std::optional<int> first_rank() const {
+    return due_by_rank_.empty() ? std::nullopt : std::optional(std::get<0>(*due_by_rank_.begin()));
+  }
   // Removes the session whose pass is next. Now and then that is the one which has been due for
   // longest, whatever its rank, so that none starves.
   std::optional<std::string_view> take_due();

@@ -5,7 +5,7 @@
 namespace shardkeep::repair {
 
 bool PassSchedule::begin_pass(Time now) {
-  const bool is_full = next_full_pass_at() <= now;
+  const bool is_full = is_full_pass_due(now);
   if (is_full) full_at_ = Time::max();
   if (quiet_at_ <= now) quiet_at_ = Time::max();
   incremental_at_ = Time::max();

@@ -12,6 +12,7 @@ namespace shardkeep::repair {
 class PassSchedule {
  public:
   Time next_pass_at() const { return std::min(next_full_pass_at(), incremental_at_); }
+  bool is_full_pass_due(Time now) const { return next_full_pass_at() <= now; }
   // Returns whether the pass is a full one, which lists everything. An incremental pass lists only
   // the cursor's scope, which lets it keep up with a writer.
   bool begin_pass(Time now);

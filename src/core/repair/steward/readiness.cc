@@ -12,7 +12,7 @@ namespace {
 
 wire::Safety no_answer_from(const std::string& node) {
   wire::Safety safety;
-  safety.add_silent_nodes(node);
+  add_objection(wire::Objection::SILENT, node, safety);
   return safety;
 }
 
@@ -46,7 +46,7 @@ void Readiness::on_answer(const wire::Reply& reply) {
     if (store_.anchor().spares()) held_up_by_->clear_sparing_nodes();
     // The others may agree on a cluster in which this node is down, or has not restarted.
     if (reply.safety().view() != view_of(membership_))
-      held_up_by_->add_lagging_nodes(membership_.self().name());
+      add_objection(wire::Objection::LAGGING, membership_.self().name(), *held_up_by_);
   }
   call_ = nullptr;
   timer_ = nullptr;

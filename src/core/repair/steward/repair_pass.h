@@ -10,6 +10,10 @@
 
 namespace shardkeep::repair {
 
+// For an open extent whose slots have agreed to it a moment ago. The next pass then need not look
+// at it, unless this node's slot shows that it is in use already.
+void note_if_unused(const RepairContext& ctx, const wire::Extent& open, KnownMark& known);
+
 class RepairPass : public Operation {
  public:
   // The pass records in the repair state when the next one is due. `on_tasks` runs when it starts
@@ -28,6 +32,7 @@ class RepairPass : public Operation {
   void on_planned();
   void trim_batch(std::function<void()> then);
   void run_batch(std::function<void()> then);
+  bool may_owner_wait_for_window() const;
   void confirm_window();
   void on_scanned();
   void expire();
@@ -44,7 +49,15 @@ class RepairPass : public Operation {
   void roll_through_helper();
   void roll_gently();
   void roll_now();
+  Time gentle_roll_time();
   bool has_margin() const;
+  bool has_votes_to_spare() const;
+  bool may_pause_its_roll() const;
+  bool is_urgent() const;
+  void pay_for(double rounds);
+  bool may_use_spares() const;
+  void use_spares();
+  bool may_spread_now();
   void note_new_extent();
   void change_manifest(Pending change);
   void set_deadline(std::function<void()> on_timeout);
@@ -53,12 +66,13 @@ class RepairPass : public Operation {
   void on_tasks_ended();
   void make_last_changes();
   void invite_guests();
-  void tell_of_the_revival();
+  bool takes_its_turn_to_warm();
   void tidy_up();
   void spread(std::function<void()> then);
   bool has_changed() const;
   void rebalance();
   void find_free_memory();
+  void hand_over();
   void resume_at(Time time);
   void retry_after_backoff();
   void end();
@@ -70,6 +84,7 @@ class RepairPass : public Operation {
   KnownMark& known_;
   PassSchedule& schedule_;
   const Time began_;
+  bool settles_ = false;  // It takes a ballot, so that no record outside the log can enter it.
   // The repair state's counts, when the pass began.
   const uint64_t changes_;
   const uint64_t news_;
@@ -86,6 +101,7 @@ class RepairPass : public Operation {
   // Set once the manifest could not be changed, or cannot be waited for. The extents are then
   // planned again, without swaps.
   bool without_catalog_ = false;
+  bool uses_spares_ = false;  // That is why.
   bool runs_tasks_ = false;
   std::optional<Time> acting_since_;
   Pending step_;

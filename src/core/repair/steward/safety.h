@@ -21,22 +21,11 @@
 #include <string>
 
 #include "core/membership/membership.h"
+#include "core/repair/steward/objections.h"
 #include "core/repair/steward/session_repair_state.h"
 #include "wire/transport.h"
 
 namespace shardkeep::repair {
-
-inline constexpr const char* kWrongClock =
-    "the clock is more than a minute from most nodes', so valid tokens may be refused: set it";
-inline constexpr const char* kBadLinks =
-    "large messages to and from other racks do not get through, so fragments may not either: "
-    "check the MTU and the load of the links";
-inline constexpr const char* kOtherKeys =
-    "token.keys differs from most nodes', so valid tokens may be refused or revoked ones accepted: "
-    "copy the latest file to all nodes";
-inline constexpr const char* kBadCertificate =
-    "node.pem has expired, or ca.pem does not vouch for it, so new clients refuse the node: copy "
-    "the latest files to it";
 
 // Asks every member about the sessions of which it is the steward. `name` is that of a node or a
 // rack. An empty one asks whether any node may stop.
@@ -64,10 +53,11 @@ uint64_t view_of(const Membership& membership);
 // All that a verdict needs of an open extent. It holds until the manifest or a member changes.
 struct OpenVotes {
   ExtentId extent{};
-  int margin = 0;  // The votes beyond a majority.
+  int margin = 0;  // The votes beyond a quorum.
   int bulk_parity = 0;
-  bool are_all_up = false;           // And a resume needs no other nodes (R18).
-  bool may_make_a_majority = false;  // Once nodes return, or by a revival.
+  bool are_all_up = false;
+  bool may_make_a_majority = false;  // Once nodes return.
+  bool lists_snapshots = false;
 };
 OpenVotes open_votes_of(const wire::Manifest& manifest, const Membership& membership);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/paxos/mark.h"
+#include "core/paxos/snapshots.h"
 #include "core/repair/context/steps.h"
 #include "core/repair/context/stewardship.h"
 #include "core/repair/rebuild/manifest_changes.h"
@@ -13,6 +14,15 @@ namespace {
 
 bool is_unchanged(const wire::Extent& extent, const wire::Extent* now) {
   return now && now->mark().closed() == extent.mark().closed() && have_same_slots(extent, *now);
+}
+
+// Whether the session has lost a snapshot, or its own blocks. A later horizon takes only records
+// whose loss nobody counts.
+bool keeps_less(const wire::Manifest& now, const wire::Manifest& before) {
+  const auto is_listed = [&](const wire::Snapshot& one) { return find_snapshot(now, one.id()); };
+  return is_retired(now) != is_retired(before) ||
+         now.forkable().spares() != before.forkable().spares() ||
+         !std::ranges::all_of(before.forkable().snapshots(), is_listed);
 }
 
 // The block that a record may have made bulk, in a session that has lately had so many blocks.
@@ -27,6 +37,20 @@ std::optional<uint32_t> block_made_bulk(const wire::RecordHeader& header, uint32
 
 }  // namespace
 
+bool has_lost_most_voters(const RepairContext& ctx, const wire::Extent& open) {
+  if (!may_regain_a_majority(open, ctx.membership)) return true;
+  const auto may_vote_soon = [&](const KnownMember& known) {
+    return !known.replaced &&
+           ctx.now() - ctx.health.down_since(known.id()).value_or(ctx.now()) < kGraceAfterCleanStop;
+  };
+  if (quorum_of(open).is_met_by(votes_to_come(open, ctx.membership, may_vote_soon))) return false;
+  int more_up_than_down = 0;
+  for (const auto& [name, known] : ctx.membership.member_list().by_name()) {
+    if (!known.replaced) more_up_than_down += known.up ? 1 : -1;
+  }
+  return more_up_than_down > 0;
+}
+
 SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
                          const ManifestRead& read, bool full, bool settle, Callback<Ok> done)
     : ctx_(ctx),
@@ -34,31 +58,55 @@ SessionScan::SessionScan(RepairContext& ctx, SessionRepairState& repair_state,
       full_(full),
       done_(std::move(done)),
       stamp_(ctx.runtime.random.next() | 1),
-      view_(view_of(ctx, read)) {
+      view_(view_of(ctx, read)),
+      changes_(repair_state.condition.changes()),
+      news_(repair_state.known.news()) {
+  const ExtentId open{open_extent(view_.manifest()).id()};
+  const bool may_trust_the_last = full && !settle && !repair_state.schedule.has_setback() &&
+                                  !repair_state.schedule.is_routine_due(ctx.now());
+  take_handover(may_trust_the_last && !repair_state.window.is_awaited());
   // A repair begins with a roll, so its further passes usually concern only sealed extents. To use
   // the last pass's mark is as safe as to have been slow since finding it.
-  skips_open_ = full && !settle &&
-                repair_state.known.is_still_empty(ExtentId{open_extent(view_.manifest()).id()}) &&
-                !repair_state.schedule.has_setback() &&
-                !repair_state.schedule.is_routine_due(ctx.now());
-  if (skips_open_) {
+  skips_open_ = may_trust_the_last && repair_state.known.is_still_empty(open);
+  if (skips_open_ ||
+      (handover_ && handover_->news == news_ && repair_state.known.extent() == open)) {
     on_end(repair_state.known.mark(), End::kKnown);
     return;
   }
   const auto action = settle ? log_end::Action(log_end::Settle{}) : log_end::Observe{};
-  // If the end is unknown, use the mark with which the open extent started. It is old, but was
-  // chosen.
-  const auto without = [this](End end) { on_end(open_extent(view_.manifest()).mark(), end); };
-  step_ = find_log_end(ctx.client, view_, action, [this, without](Result<LogEnd> found) {
+  step_ = find_log_end(ctx.client, view_, action, [this](Result<LogEnd> found) {
+    if (found.is(ErrorCode::kNotFound) && view_.manifest().has_forkable())
+      ctx_.cache.refresh({view_.manifest().name()});  // It may be retired, and still need repair.
     if (found.is(ErrorCode::kNotFound)) return conclude(found.error());
     if (!found) {
-      return without(found.is(ErrorCode::kLost) ? End::kLost : End::kUnreachable);
+      return on_no_end(found.is(ErrorCode::kLost) ? End::kLost : End::kUnreachable);
     }
     view_ = std::move(found->view);
     learn(ctx_, view_);
     on_end(std::move(found->mark), End::kKnown);
   });
-  deadline_ = ctx.runtime.clock.after(kLogEndTimeout, [without] { without(End::kUnreachable); });
+  deadline_ = ctx.runtime.clock.after(kLogEndTimeout, [this] { on_no_end(End::kUnreachable); });
+}
+
+// It goes by a mark that is old, but was chosen. That is the one with which the open extent
+// started, unless forks may need records of that extent, and no roll can be expected to seal it
+// (F6).
+void SessionScan::on_no_end(End end) {
+  const wire::Manifest& manifest = view_.manifest();
+  const wire::Mark* shared = awaits_recovery(manifest) ? nullptr : shared_in_open_extent(manifest);
+  ends_at_a_snapshot_ =
+      shared && (end == End::kLost || has_lost_most_voters(ctx_, open_extent(manifest)));
+  if (ends_at_a_snapshot_) ctx_.runtime.counters.add("repair.scans_up_to_a_snapshot");
+  on_end(ends_at_a_snapshot_ ? *shared : open_extent(manifest).mark(), end);
+}
+
+void SessionScan::take_handover(bool may_use_it) {
+  handover_ = std::move(repair_state_.handover);
+  if (!handover_ || !may_use_it || !std::exchange(handover_->is_ready, false) ||
+      handover_->expires <= ctx_.now() ||
+      handover_->listings.basis().changes != repair_state_.condition.changes()) {
+    handover_ = nullptr;
+  }
 }
 
 // The cursor is moved out of the repair state, so that a scan that is cut short does not leave it
@@ -76,17 +124,28 @@ void SessionScan::on_end(wire::Mark mark, End end) {
             mark_.blocks() < std::max(last->blocks, last->summary.blocks.size()));
   if (full_) {
     summary_.set_end(view_, mark_);
+    summary_.blocks.begin(view_.manifest(), mark_);
   } else {
     before_ = *std::move(last);
     summary_ = std::exchange(before_.summary, {});
   }
+  const auto basis = KeptListings::basis_of(changes_, view_.manifest(), mark_);
+  if (!full_ || end != End::kKnown) {
+    handover_ = nullptr;
+  } else if (handover_ && handover_->listings.basis() == basis) {
+    silent_ = handover_->listings.silent;
+  } else {
+    handover_.reset(new Handover{{basis, ctx_.kept_listing_bytes}, ctx_.now() + kListingsKeptFor});
+  }
+  repair_state_.handover = handover_;
   summary_.blocks.resize(mark_.blocks());
   next_scope_ = {{open, length_of(mark_)}};
   rewind(std::exchange(done_, nullptr));
 }
 
 void SessionScan::rewind(Callback<Ok> done) {
-  unlisted_ = view_.manifest().extents_size() - (end_ == End::kKnown && !skips_open_ ? 0 : 1);
+  const bool lists_open = end_ == End::kKnown ? !skips_open_ : ends_at_a_snapshot_;
+  unlisted_ = view_.manifest().extents_size() - (lists_open ? 0 : 1);
   next_batch(std::move(done));
 }
 
@@ -119,11 +178,13 @@ void SessionScan::list_batch() {
     if (scope.size() == kExtentsPerBatch || (!scope.empty() && records > ctx_.batch_records)) break;
     scope[id] = from;
   }
-  step_ = take_inventory(ctx_, view_.manifest(), scope, {.stamp = stamp_}, silent_,
-                         [this](Inventory inventory) {
-                           inventory_ = std::move(inventory);
-                           learn_batch();
-                         });
+  const ListingOptions options{.stamp = stamp_, .kept = handover_ ? &handover_->listings : nullptr};
+  step_ =
+      take_inventory(ctx_, view_.manifest(), scope, options, silent_, [this](Inventory inventory) {
+        has_kept_listings_ |= inventory.has_kept_listings;
+        inventory_ = std::move(inventory);
+        learn_batch();
+      });
 }
 
 void SessionScan::learn_batch() {
@@ -185,9 +246,11 @@ void SessionScan::examine(std::function<void()> then) {
 }
 
 // A record that is still live at a mark chosen after the inventory cannot have been released during
-// it.
+// it. In a forkable session, only the manifest can show that (F2).
 void SessionScan::rescan(bool has_new_gap) {
-  const auto go_on = [this, has_new_gap] { has_new_gap ? check_manifest() : conclude(Ok{}); };
+  const auto go_on = [this, has_new_gap] {
+    has_new_gap || view_.manifest().has_forkable() ? check_manifest() : conclude(Ok{});
+  };
   if (end_ != End::kKnown) return go_on();
   catch_up(latest(), [this, go_on] { examine(go_on); });
 }
@@ -210,7 +273,9 @@ void SessionScan::check_manifest() {
   step_ = ctx_.manifests.get(name, Consistency::kLinearizable, [this, &name](const auto& read) {
     if (!read || read->changed_at == view_.revision()) return conclude(Ok{});
     ctx_.cache.learn(name, *read);
-    conclude(read->manifest && is_batch_as_in(*read->manifest) ? Status(Ok{}) : outdated());
+    const bool still_holds = read->manifest && is_batch_as_in(*read->manifest) &&
+                             !keeps_less(*read->manifest, view_.manifest());
+    conclude(still_holds ? Status(Ok{}) : outdated());
   });
 }
 
@@ -237,6 +302,16 @@ std::set<NodeId> SessionScan::missed_live_holders() const {
     return false;
   });
   return missed;
+}
+
+void SessionScan::hand_over(const std::set<std::pair<ExtentId, int>>& changed) {
+  if (!handover_ || failed_ || later_) return;
+  for (const auto& [extent, slot] : changed) handover_->listings.forget(extent, slot);
+  for (const NodeId node : silent_) {
+    if (!ctx_.membership.is_up(node)) handover_->listings.silent.insert(node);
+  }
+  handover_->news = news_;
+  handover_->is_ready = true;
 }
 
 void SessionScan::save_cursor() {

@@ -8,6 +8,11 @@
 
 namespace shardkeep::repair {
 
+// Whether no majority can form without nodes that are gone for good, or have been down for longer
+// than any grace. A node that has most members as down may be the one that is cut off, so it goes
+// only by the former.
+bool has_lost_most_voters(const RepairContext& ctx, const wire::Extent& open);
+
 class SessionScan : public Operation {
  public:
   using End = LogEndState;
@@ -38,7 +43,14 @@ class SessionScan : public Operation {
   // incremental.
   void save_cursor();
 
+  // Whether some of it is from an earlier pass. It then allows no trim, and no verdict on a window.
+  bool has_kept_listings() const { return has_kept_listings_; }
+  // Lets the next pass use this one's mark and listings, except those of these slots.
+  void hand_over(const std::set<std::pair<ExtentId, int>>& changed);
+
  private:
+  void take_handover(bool may_use_it);
+  void on_no_end(End end);
   void on_end(wire::Mark mark, End end);
   void list_batch();
   void learn_batch();
@@ -61,6 +73,12 @@ class SessionScan : public Operation {
   wire::Mark mark_;
   End end_ = End::kKnown;
   bool skips_open_ = false;
+  bool ends_at_a_snapshot_ = false;  // The end is unknown, and `mark_` is a snapshot's.
+  // The repair state's counts, when the scan began.
+  const uint64_t changes_;
+  const uint64_t news_;
+  std::shared_ptr<Handover> handover_;
+  bool has_kept_listings_ = false;
   ScanCursor before_;  // From the last pass. Its summary has been moved to `summary_`.
   LogSummary summary_;
   std::optional<wire::SessionView> later_;  // The summary's view, if the manifest has changed.

@@ -12,12 +12,12 @@ void Steward::judge_one(const std::string& session, ManagedSession& managed,
   if (stopping.empty() && managed.votes)
     return judge_session(ctx_, session, *managed.votes, managed.repair_state, stopping, safety);
   const auto is_stopping = [&](NodeId node) { return stopping.empty() || stopping.contains(node); };
-  const ManifestRead* read = ctx_.cache.find(session);
-  if (!read || !read->manifest || !names_any(*read->manifest, is_stopping)) return;
-  const OpenVotes& votes = managed.votes.emplace(open_votes_of(*read->manifest, ctx_.membership));
+  const auto manifest = ctx_.cache.glance_at(session);
+  if (!manifest || !names_any(*manifest, is_stopping)) return;
+  const OpenVotes& votes = managed.votes.emplace(open_votes_of(*manifest, ctx_.membership));
   const uint64_t short_before = safety.short_sessions();
   judge_session(ctx_, session, votes, managed.repair_state, stopping, safety);
-  if (safety.short_sessions() == short_before) judge_racks(*read->manifest, stopping, safety);
+  if (safety.short_sessions() == short_before) judge_racks(*manifest, stopping, safety);
 }
 
 void Steward::judge(const std::set<NodeId>& stopping, wire::Safety& safety) {
@@ -57,6 +57,7 @@ void Steward::for_each_session(const std::function<void(const std::string&)>& vi
 }
 
 void Steward::report(wire::RepairReport& report) const {
+  report.set_cold_sessions(cold_rolls_.size());
   std::map<int, uint64_t> by_margin;
   for (const auto& [session, managed] : managed_) {
     if (managed.released) continue;
@@ -68,6 +69,8 @@ void Steward::report(wire::RepairReport& report) const {
     }
     report.set_degraded_blocks(report.degraded_blocks() + condition.blocks().degraded);
     report.set_sessions(report.sessions() + 1);
+    report.set_forks(report.forks() + (managed.is_a_fork && !managed.is_retired ? 1 : 0));
+    report.set_retired_sessions(report.retired_sessions() + (managed.is_retired ? 1 : 0));
     report.set_busy_sessions(report.busy_sessions() + (condition.is_busy() ? 1 : 0));
     report.set_waiting_sessions(report.waiting_sessions() + (condition.is_waiting() ? 1 : 0));
     report.set_crowded_sessions(report.crowded_sessions() + (condition.is_crowded() ? 1 : 0));

@@ -1,12 +1,16 @@
 // The state and the limits that all sessions of one process share.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "core/flow/flow.h"
 #include "core/session/context/catalog_client.h"
+#include "core/session/context/coalescer.h"
+#include "core/session/context/turnstile.h"
 #include "core/session/context/write_pace.h"
 #include "core/session/records/log_cache.h"
+#include "core/stripe/relay_routes.h"
 #include "shardkeep/types.h"
 #include "wire/extent.h"
 
@@ -48,6 +52,20 @@ struct Limits {
   size_t dead_record_slack = 1024;
 };
 
+// What a fork needs to know of the session that has its snapshot.
+struct Parent {
+  std::string stored_name;
+  int ancestors = 0;
+};
+
+// The forks of one snapshot that are waiting for that.
+struct ParentInUse {
+  ParentInUse(Clock& clock, Coalescer<Parent>::Start start) : rounds(clock, std::move(start)) {}
+
+  Coalescer<Parent> rounds;
+  size_t forks = 0;
+};
+
 // It must outlive the sessions that use it.
 struct Context {
   Context(Runtime& runtime, Transport& transport, std::vector<Address> seeds, Limits limits = {})
@@ -64,9 +82,12 @@ struct Context {
   Flows flows;
   CatalogClient catalog_client;
   LogCache closed_logs;
+  std::map<std::pair<std::string, uint64_t>, ParentInUse> parents;  // By session and snapshot.
+  RelayRoutes relays{peers};
   size_t pipeline_bytes = 0;
   size_t pipeline_records = 0;
   WritePace write_pace;
+  Turnstile openings{runtime.clock};
   // Sessions whose slots are silent take turns at asking for the verdict on them, and all ask once
   // one has got it (log_end.cc).
   Time asked_for_a_verdict_at = Time::min();
@@ -75,6 +96,8 @@ struct Context {
   // the roll first, because a tenant can write any mark, and could point it at another tenant's
   // extent.
   bool trusts_marks = true;
+  // False with a read-only token. A node then writes marks back for this process (R24).
+  bool may_write = true;
 };
 
 }  // namespace shardkeep

@@ -52,7 +52,8 @@ class FillGaps : public Operation {
       const Time asked_since = std::exchange(holders_known_at_, now());
       if (!view) return;
       log_.update_holders(*view);
-      if (std::exchange(holders_revision_, view->revision()) == view->revision() &&
+      const int64_t revision = view->revision() + revisions_of_ancestors(*view);
+      if (std::exchange(holders_revision_, revision) == revision &&
           (log_.is_frozen() || !may_explain_a_gap(view->manifest())) && has_proof(asked_since)) {
         context_.runtime.counters.add("table.gaps_confirmed");
         log_.note_gaps_proven();
@@ -106,7 +107,7 @@ class FillGaps : public Operation {
             end(GapsFilled{.complete = is_complete()});
           }
         },
-        /*is_logged=*/last_lookup);
+        /*is_logged=*/last_lookup, revisions_of_ancestors(log_.view()));
   }
 
   // Whether the session was recovered, or an extent with a gap was sealed or dropped. Other changes
@@ -116,7 +117,8 @@ class FillGaps : public Operation {
     if (newer.recoveries() != log_.manifest().recoveries()) return true;
     return std::ranges::any_of(log_.manifest().extents(), [&](const wire::Extent& extent) {
       const ExtentId id{extent.id()};
-      return !log_.unseen(id).empty() && (!extent.mark().closed() || !find_extent(newer, id));
+      return !is_inherited(extent) && !log_.unseen(id).empty() &&
+             (!extent.mark().closed() || !find_extent(newer, id));
     });
   }
 
@@ -163,11 +165,22 @@ class FillGaps : public Operation {
   Pending watch_;
   Pending timer_;
   Pending reload_;
-  // The holders that are asked from this time on are those of this revision of the manifest.
+  // The holders that are asked from this time on are those of this revision of the manifests.
   Time holders_known_at_ = now();
-  int64_t holders_revision_ = log_.newest_revision();
+  int64_t holders_revision_ = log_.newest_revision() + revisions_of_ancestors(log_.view());
   Pending check_;
 };
+
+struct LastSeen {
+  ExtentId extent{};
+  RecordId record{};
+};
+
+LastSeen last_seen_in(const Log& log) {
+  const wire::Run& run = log.mark().last_run();
+  if (run.end() == 0) return {};
+  return {ExtentId{open_extent(log.manifest()).id()}, {run.end() - 1, Ballot{run.ballot()}}};
+}
 
 class CatchUp : public Operation {
  public:
@@ -181,18 +194,21 @@ class CatchUp : public Operation {
         tolerated_(log.shown_last_gap()),
         done_(std::move(done)) {
     const bool is_new = log.manifest().extents().empty();
-    if (is_new && std::holds_alternative<log_end::Claim>(action)) start_from_cache(view);
-    find_end(source_ == LogSource::kReader && log.view().revision() > view.revision() ? log.view()
-                                                                                      : view);
-    if (!is_new) return;
-    lister.ask_ahead(view, scope_in(view));
+    if (is_new && std::holds_alternative<log_end::Resume>(action)) start_from_cache(view);
+    const bool is_behind = source_ == LogSource::kReader && log.view().revision() > view.revision();
+    if (is_new && source_ == LogSource::kItsOwn && !view.ancestors().empty()) start_from_base(view);
+    // Only the first promises carry the outlines. They are asked for before `find_end` returns.
+    if (is_new) first_view_ = &view;
+    find_end(is_behind ? log.view() : view);
+    first_view_ = nullptr;
+    if (is_new) lister.ask_ahead(view, scope_in(view));
   }
 
  private:
-  enum class LogSource : uint8_t { kItsOwn, kClosedHandle, kReader };
+  enum class LogSource : uint8_t { kItsOwn, kClosedHandle, kReader, kBase };
 
   ListingScope scope_in(const wire::SessionView& view) const {
-    if (headers_ == Headers::kAll) return std::nullopt;
+    if (headers_ != Headers::kFirstStep) return std::nullopt;
     return first_listing_step(log_, lister_, view.manifest(), context_.limits);
   }
 
@@ -210,26 +226,47 @@ class CatchUp : public Operation {
     }
   }
 
+  // The log has none of the session's own extents yet, so it fits whatever end is found.
+  void start_from_base(const wire::SessionView& view) {
+    log_.begin_at_base(view);
+    if (headers_ != Headers::kAllAnew) context_.closed_logs.share_base(log_, view);
+    source_ = LogSource::kBase;
+  }
+
+  Pending ask_for_promise(Peer& peer, const wire::Request& promise, ReplyHandler on_vote) {
+    return first_view_ ? lister_.call_with_outline(*first_view_, peer, promise, std::move(on_vote))
+                       : peer.call(promise, std::move(on_vote));
+  }
+
   void find_end(wire::SessionView view) {
-    step_ = find_log_end(context_, std::move(view), action_, [this](Result<LogEnd> end) {
+    const auto on_end = [this](Result<LogEnd> end) {
       if (!end) return finish(done_, end.error());
       // The first view was stale, and the session may have been recovered since.
       const wire::Manifest& found = end->view.manifest();
       const LogSource source = std::exchange(source_, LogSource::kItsOwn);
       if ((source == LogSource::kClosedHandle && !has_same_extents(log_.manifest(), found)) ||
-          (source == LogSource::kReader && log_.manifest().recoveries() != found.recoveries())) {
+          (source == LogSource::kReader && log_.manifest().recoveries() != found.recoveries()) ||
+          (source != LogSource::kItsOwn && !log_.is_continued_by(*end))) {
         log_ = {};
       }
       // This handle may know of records that are no longer in the log.
-      if (!log_.manifest().extents().empty() &&
+      if (!log_.manifest().extents().empty() && source != LogSource::kBase &&
           log_.manifest().recoveries() != end->view.manifest().recoveries()) {
         return finish(done_, recovered_error());
       }
-      if (std::holds_alternative<log_end::Observe>(action_)) log_.hold_shown();
+      if (!log_.is_continued_by(*end)) return finish(done_, went_back_error());
+      if (std::holds_alternative<log_end::Observe>(action_) && source != LogSource::kBase)
+        log_.hold_shown();
+      const LastSeen seen = last_seen_in(log_);
       log_.advance(*end);
       lister_.release();
-      auto on_filled = [this](Result<GapsFilled> filled) {
+      auto on_filled = [this, seen, source](Result<GapsFilled> filled) {
         if (!filled) return finish(done_, filled.error());
+        // A mark shows only its last run, and the headers show those before it (R25).
+        if (log_.excludes(seen.extent, seen.record)) {
+          if (source == LogSource::kItsOwn) return finish(done_, went_back_error());
+          return find_end(std::exchange(log_, {}).view());
+        }
         if (!filled->newer_view) {
           log_.show_latest();
           return finish(done_, Ok{});
@@ -238,7 +275,9 @@ class CatchUp : public Operation {
         find_end(*std::move(filled->newer_view));
       };
       step_ = fill_gaps(context_, log_, lister_, scope_in(log_.view()), tolerated_, on_filled);
-    });
+    };
+    step_ = find_log_end(context_, std::move(view), action_, on_end, nullptr,
+                         std::bind_front(&CatchUp::ask_for_promise, this));
   }
 
   Context& context_;
@@ -249,6 +288,7 @@ class CatchUp : public Operation {
   const std::optional<LogPlace> tolerated_;
   Callback<Ok> done_;
   LogSource source_ = LogSource::kItsOwn;  // Until the end has been found once.
+  const wire::SessionView* first_view_ = nullptr;
   Pending step_;
 };
 

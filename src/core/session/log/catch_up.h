@@ -22,6 +22,7 @@ struct GapsFilled {
 // The headers that a handle waits for before it can be used.
 enum class Headers : uint8_t {
   kAll,
+  kAllAnew,    // As a new process would find them, and so not from a base that this one has listed.
   kFirstStep,  // See listing_steps.h.
 };
 

@@ -3,7 +3,8 @@
 // Ten or more slots have each header, and one copy is enough. So every slot is first asked only for
 // an outline: the numbers of its records. Each header is then fetched from the first slot whose
 // outline has it. The outlines also show which holders are alive and which have a fragment, so no
-// request for headers or fragments has to wait for a dead node to time out.
+// request for headers or fragments has to wait for a dead node to time out. A resume gets the open
+// extent's outlines with its promises.
 #pragma once
 
 #include <functional>
@@ -32,6 +33,10 @@ class HeaderLister {
   // Lists while the end of the log is still being found, which takes two round trips as well. The
   // answers are kept from the log until `release`.
   void ask_ahead(const wire::SessionView& view, const ListingScope& scope);
+  // Makes a round's call for a promise. If the slot is one of that view's open extent, the request
+  // asks ahead for its outline too, which is awaited even after the round has ended.
+  [[nodiscard]] Pending call_with_outline(const wire::SessionView& view, Peer& peer,
+                                          wire::Request promise, ReplyHandler on_vote);
   void release();
 
   // Asks about the records that the log has not seen, except where answers are on their way.
@@ -71,6 +76,9 @@ class HeaderLister {
     RangeSet asked;
     size_t pages_awaited = 0;
     Time last_asked{};
+    uint32_t recoveries = 0;      // Of the manifest for which outlines were last asked for.
+    std::vector<Source> put_off;  // Until some slot has said whether the base is hot (F8).
+    std::shared_ptr<const wire::Pass> pass;  // From there too, since a new log has none yet.
   };
   struct Answer {
     ExtentId extent;
@@ -78,10 +86,16 @@ class HeaderLister {
     wire::Listing listing;
   };
 
+  wire::Request list_request(ExtentId extent, const Source& source, wire::Priority priority) const;
+  void thin_out(std::vector<Source>& sources, const wire::Extent& extent);
+  void put_off_most(std::vector<Source>& sources, const wire::Extent& extent);
+  void ask_those_put_off(ExtentId extent, wire::Priority priority);
   void ask_for_outlines(const wire::SessionView& view, const wire::Extent& extent,
                         wire::Priority priority);
   void ask_for_outline(ExtentId extent, const Source& source, uint32_t from,
                        wire::Priority priority);
+  void on_outline(ExtentId extent, const Source& source, uint32_t from, wire::Listing& listing,
+                  wire::Priority priority);
   void begin_attempt(ExtentId extent, wire::Priority priority);
   void ask_for_headers(ExtentId extent, const Source& source, wire::Priority priority);
   void ask_for_page(ExtentId extent, const Source& source, const RangeSet& numbers,
@@ -92,8 +106,8 @@ class HeaderLister {
   Context& context_;
   Log& log_;
   std::map<ExtentId, ExtentState> extents_;
+  std::map<NodeId, int> asked_of_;  // How many outlines of small inherited extents.
   WhomToAsk asking_ = WhomToAsk::kHolders;
-  uint32_t recoveries_ = 0;  // Of the manifest for which outlines were last asked for.
   // When a page last brought news. While pages keep doing so, the others are only queued.
   Time last_progress_{};
   Time last_newcomer_at_{};

@@ -38,6 +38,7 @@ class SearchForHeader : public Operation {
     wire::List& list = *request.mutable_list();
     list.mutable_slot()->set_extent(raw(search_.version.extent));
     list.mutable_slot()->set_slot(source.slot);
+    if (search_.pass) *list.mutable_slot()->mutable_pass() = *search_.pass;
     *list.mutable_only() = ranges_of({number, number + 1});
     holders_[i].call =
         peers_.at(source.address, source.node).call(request, [this, i](const wire::Reply& reply) {

@@ -12,6 +12,7 @@ struct HeaderSearch {
   std::vector<Source> holders;
   SlotMask likely;
   wire::Priority priority = wire::PACED;
+  std::shared_ptr<const wire::Pass> pass;  // As in GatherRoute.
   std::function<bool(NodeId)> is_awaited;  // Whether a silent holder is worth waiting for.
   std::function<void()> on_short;          // Runs now and then while nobody has the header.
 };

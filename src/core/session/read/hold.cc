@@ -22,6 +22,7 @@ bool Hold::add_new_nodes() {
   const size_t known = nodes_.size();
   const wire::Request hold = request();
   for (const wire::Extent& extent : log_.manifest().extents()) {
+    if (is_inherited(extent)) continue;  // Those stay for as long as the session does.
     if (extent.position() < from_.position || extent.position() > end_.position) continue;
     for (const wire::Slot& slot : extent.slots()) {
       for (const wire::Holder* named : named_in(slot)) {
@@ -50,6 +51,19 @@ void Hold::renew() {
   narrow(from_, end_);
   add_new_nodes();
   renewal_ = context_.runtime.clock.after(kHoldRenewalPeriod, [this] { renew(); });
+}
+
+EarlyHold::EarlyHold(Context& context, const wire::SessionView& view)
+    : end_(context.runtime.clock.after(kLongestIdleHold, [this] { hold_.reset(); })) {
+  log_.advance(LogEnd{view});
+  hold_.emplace(context, log_, LogPlace{});
+}
+
+void EarlyHold::narrow_to(const Log& found) {
+  if (!hold_) return;
+  log_.advance(LogEnd{found.view()});
+  hold_->narrow({}, found.end());
+  hold_->add_new_nodes();
 }
 
 }  // namespace shardkeep

@@ -11,7 +11,7 @@ namespace shardkeep {
 
 class Hold {
  public:
-  static constexpr LogPlace kNoEnd{UINT64_MAX, 0};
+  static constexpr LogPlace kNoEnd{INT64_MAX, 0};
 
   // Holds the records from `from` up to, but not including, `end`, until it is destroyed. A round
   // that begins after this finds a mark whose records are held, unless messages are lost.
@@ -34,6 +34,20 @@ class Hold {
   LogPlace end_;
   std::map<NodeId, Peer*> nodes_;
   Pending renewal_;
+};
+
+// For a salvaged handle, whose version is that of its opening. It begins before that version is
+// sought, and lasts as long as an idle stream's.
+class EarlyHold {
+ public:
+  EarlyHold(Context& context, const wire::SessionView& view);
+
+  void narrow_to(const Log& found);
+
+ private:
+  Log log_;  // It only names the nodes.
+  std::optional<Hold> hold_;
+  Pending end_;
 };
 
 }  // namespace shardkeep

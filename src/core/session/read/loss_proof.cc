@@ -28,6 +28,7 @@ class LossProof : public Operation {
         done_(std::move(done)) {
     wire::Get& get = *request_.mutable_get();
     get.mutable_slot()->set_extent(extent.id());
+    if (extent.has_pass()) *get.mutable_slot()->mutable_pass() = extent.pass();
     get.set_number(header.number());
     get.set_ballot(header.ballot());
     // Asking for the very end also shows a fragment that is too short.

@@ -119,7 +119,10 @@ class Reader::Read : public Fetch, Backlog::Call {
 
   bool is_under_way(const Version& version) const {
     if (!version_ || version_->place != version.place) return false;
-    return (fetched_ && fetched_->ok()) || *sources_ == *log_.sources(version.extent, asking_);
+    if (fetched_ && fetched_->ok()) return true;
+    const auto& pass = log_.pass(version.extent);  // The key that signed it may have been retired.
+    return *sources_ == *log_.sources(version.extent, asking_) &&
+           (!pass || (pass_ && pass->signature() == pass_->signature()));
   }
 
   // Such a fetch is not restarted just because repair has named other holders.
@@ -146,6 +149,7 @@ class Reader::Read : public Fetch, Backlog::Call {
     version_ = version;
     if (version.size == 0) asking_ = WhomToAsk::kFormerHoldersToo;
     sources_ = log_.sources(version.extent, asking_);
+    pass_ = log_.pass(version.extent);
     const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
     if (!extent) {
       fetched_ = Error{ErrorCode::kLost, "its extent is gone"};
@@ -184,11 +188,13 @@ class Reader::Read : public Fetch, Backlog::Call {
         .lacking = &lacking_,
         .waiting_since = waiting_since_,
         .has_failed_its_checksum = request_.earlier && request_.earlier->has_failed_its_checksum,
+        .shuns_relays = request_.earlier.has_value(),
         .forming = &reader_.convoys_,
         .on_short = [this] { find_new_holders(); },
         .is_awaited = [this](NodeId node) { return is_awaited(node); }};
+    plan.route.pass = pass_;
     Context& context = reader_.context_;
-    gather_.emplace(context.flows.of(request_.priority), std::move(plan),
+    gather_.emplace(context.flows.of(request_.priority), context.relays, std::move(plan),
                     std::bind_front(&Read::on_gathered, this));
   }
 
@@ -197,6 +203,7 @@ class Reader::Read : public Fetch, Backlog::Call {
                         .holders = *sources_,
                         .likely = log_.likely_holders(version),
                         .priority = request_.priority,
+                        .pass = pass_,
                         .is_awaited = std::bind_front(&Read::is_awaited, this),
                         .on_short = [this] { find_new_holders(); }};
     search_ = search_for_header(reader_.context_.peers, std::move(search),
@@ -216,6 +223,11 @@ class Reader::Read : public Fetch, Backlog::Call {
     if (confirmed_) confirm([this] { on_confirmed(); });
     reload_ = reader_.holders_.join([this](const Result<Freshness>& status) {
       if (status.is(ErrorCode::kDenied)) return end(status.error());
+      // A snapshot has no mark that would tell.
+      if (log_.has_outlived_its_snapshot() ||
+          (log_.is_of_a_snapshot() && status.is(ErrorCode::kNotFound))) {
+        return end(no_such_snapshot());
+      }
       if (status && confirmed_) confirm([this] { on_confirmed(); });
     });
   }
@@ -401,7 +413,8 @@ class Reader::Read : public Fetch, Backlog::Call {
   }
 
   void end_with_loss(const Error& loss) {
-    if (!log_.is_frozen()) return end(loss);
+    if (log_.has_outlived_its_snapshot()) return end(no_such_snapshot());
+    if (!log_.is_frozen() || log_.is_of_a_snapshot()) return end(loss);
     stop_fetching();
     step_ = reader_.later_log_.refresh([this, loss](const Status& found) {
       if (!found && !found.is_loss()) return end(found.error());
@@ -437,6 +450,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   std::optional<Version> version_;
   WhomToAsk asking_ = WhomToAsk::kHolders;
   SharedSources sources_;
+  std::shared_ptr<const wire::Pass> pass_;
   LackingHolders lacking_;
   Block block_;
   std::optional<Status> fetched_;
@@ -445,7 +459,7 @@ class Reader::Read : public Fetch, Backlog::Call {
   Time wanted_since_;       // The first fetch of this version.
   Time fetching_since_;
   std::optional<Hold> hold_;
-  std::optional<Gather> gather_;
+  std::optional<RoutedGather> gather_;
   Pending search_;  // In its place, for an empty block.
   Pending reload_;
   Pending step_;
@@ -476,7 +490,7 @@ Pending Reader::reload_holders(bool is_logged, Callback<Freshness> done) {
         log_.update_holders(refreshed->view);
         done(refreshed->freshness);
       },
-      is_logged);
+      is_logged, revisions_of_ancestors(log_.view()));
 }
 
 Result<Block> place_block(Context& context, const ReadRequest& request, const BlockInfo& info) {
@@ -497,6 +511,11 @@ Error changed_error(uint32_t index) {
                       "have its earlier version, because they have failed or could not keep it: "
                       "read the session again",
                       index)};
+}
+
+Error no_such_snapshot() {
+  return {ErrorCode::kNotFound,
+          "there is no such snapshot: it may have been dropped, or its session deleted"};
 }
 
 Error no_such_block(uint32_t index, uint32_t blocks) {

@@ -7,7 +7,7 @@
 #include "core/session/context/coalescer.h"
 #include "core/session/log/catch_up.h"
 #include "core/session/read/later_log.h"
-#include "core/stripe/gather.h"
+#include "core/stripe/routed_gather.h"
 
 namespace shardkeep {
 
@@ -70,6 +70,7 @@ class Reader {
 Result<Block> place_block(Context& context, const ReadRequest& request, const BlockInfo& info);
 
 Error changed_error(uint32_t index);
+Error no_such_snapshot();
 Error no_such_block(uint32_t index, uint32_t blocks);
 
 }  // namespace shardkeep

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "coding/reed_solomon.h"
+#include "wire/batch.h"
 
 namespace shardkeep {
 
@@ -19,14 +20,29 @@ bool RunReader::takes(const Version& version) {
     const wire::Extent* extent = find_extent(log_.manifest(), version.extent);
     last_k_ = {version.extent, extent ? extent->code().k() : 0};
   }
-  return version.size > 0 && version.size < kLargestSmallFragmentBytes * last_k_.second;
+  if (version.size == 0 || last_k_.second == 0) return false;
+  return version.size < kLargestSmallFragmentBytes * last_k_.second || is_relayed(version);
+}
+
+bool RunReader::is_relayed(const Version& version) const {
+  if (!is_inherited(version.place.position)) return false;
+  const auto& pass = log_.pass(version.extent);
+  return pass && context_.relays.find(pass->base());
+}
+
+// Each run costs every relay on its way one more request, so those are longer.
+bool RunReader::fits(const Run& run, const Version& version, size_t fragment_bytes) const {
+  if (fits_into_a_get(fragment_bytes, run.members.size(), run.fragment_bytes)) return true;
+  const size_t bytes = (run.fragment_bytes + fragment_bytes) * known_->route.k;
+  return run.members.empty() ||
+         (run.members.size() < kMaxBatchParts && bytes <= kRelayedRunBytes && is_relayed(version));
 }
 
 void RunReader::add(Member& member, const Version& version, bool is_critical, ByteSpan into) {
   check(takes(version) && into.size() == version.size, "a run has small, whole blocks");
   if (!known_ || !known_->serves(version, is_critical)) find_route(version, is_critical);
   const size_t bytes = fragment_size(version.size, known_->route.k);
-  if (!fits_into_a_get(bytes, forming_.back().members.size(), forming_.back().fragment_bytes)) {
+  if (!fits(forming_.back(), version, bytes)) {
     start(std::prev(forming_.end()));
     forming_.emplace_back();
   }
@@ -48,7 +64,8 @@ void RunReader::find_route(const Version& version, bool is_critical) {
                       .likely = log_.likely_holders(version),
                       .priority = is_critical ? wire::RESUME_CRITICAL : wire::RESUME_BULK,
                       .stream = &stream_,
-                      .shuffle = log_.shuffle()},
+                      .shuffle = log_.shuffle(),
+                      .pass = log_.pass(version.extent)},
             .version = version,
             .is_critical = is_critical,
             .numbers = log_.outlined_alike(version)};
@@ -75,7 +92,8 @@ void RunReader::start(RunAt run) {
       run->giving_up = context_.runtime.clock.after({}, [this, run] { give_up(run); });
   };
   Flow& flow = context_.flows.of(run->plan.route.priority);
-  run->gather.emplace(flow, std::move(run->plan), [this, run](const Status&) { give_up(run); });
+  run->gather.emplace(flow, context_.relays, std::move(run->plan),
+                      [this, run](const Status&) { give_up(run); });
 }
 
 void RunReader::on_block(RunAt run, size_t block, bool is_verified) {

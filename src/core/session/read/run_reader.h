@@ -25,7 +25,7 @@ class RunReader {
   RunReader(Context& context, const Log& log, const StreamSize& stream, OnOutcome on_outcome)
       : context_(context), log_(log), stream_(stream), on_outcome_(std::move(on_outcome)) {}
 
-  // Whether that version of the log is small enough for a run.
+  // Whether that version of the log is small enough for a run, or comes through relays (F8).
   bool takes(const Version& version);
   // For such a version. `start` must follow in the same event.
   void add(Member& member, const Version& version, bool is_critical, ByteSpan into);
@@ -41,7 +41,7 @@ class RunReader {
     size_t fragment_bytes = 0;     // For each slot.
     std::vector<Member*> members;  // Null once it has had its outcome.
     size_t outcomes = 0;
-    std::optional<Gather> gather;
+    std::optional<RoutedGather> gather;
     Pending giving_up;
   };
   using RunAt = std::list<Run>::iterator;
@@ -56,6 +56,8 @@ class RunReader {
     RangeSet::Range numbers;
   };
 
+  bool is_relayed(const Version& version) const;
+  bool fits(const Run& run, const Version& version, size_t fragment_bytes) const;
   void find_route(const Version& version, bool is_critical);
   void start(RunAt run);
   void on_block(RunAt run, size_t block, bool is_verified);

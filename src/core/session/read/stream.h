@@ -7,8 +7,8 @@
 #include <memory_resource>
 #include <vector>
 
+#include "core/session/read/held_version.h"
 #include "core/session/read/run_reader.h"
-#include "core/session/read/snapshot.h"
 
 namespace shardkeep {
 
@@ -95,7 +95,7 @@ class Stream {
   TableState table_;
   OnVersion on_version_;
   const Skips skips_;
-  Snapshot snapshot_;
+  HeldVersion snapshot_;
   int rounds_for_hold_ = 0;
   uint32_t chosen_below_ = 0;
   std::deque<uint32_t> chosen_;  // Those that have not had their turn.

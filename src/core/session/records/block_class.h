@@ -18,6 +18,12 @@ inline WindowSize window_of(const wire::Manifest& manifest) {
   return {manifest.critical_first(), manifest.critical_last()};
 }
 
+// The blocks that are stored as critical. A forkable session stores all so, whatever their class,
+// and so no fork ever needs more parity for a block that it has inherited.
+inline WindowSize stored_window_of(const wire::Manifest& manifest) {
+  return manifest.has_forkable() ? WindowSize{.first = UINT32_MAX} : window_of(manifest);
+}
+
 // For the block at `index` of a session that has `blocks` of them.
 constexpr bool is_critical_block(bool is_pinned, uint32_t index, uint32_t blocks,
                                  WindowSize window) {

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "core/paxos/mark.h"
+#include "core/paxos/snapshots.h"
 #include "core/stripe/scatter.h"
 #include "wire/joined_headers.h"
 #include "wire/packed.h"
@@ -24,7 +25,26 @@ std::set<uint64_t> named_without_contact(const wire::SessionView& view) {
   return nodes;
 }
 
+bool has_the_voters_of(const wire::Extent& newer, const wire::Extent& open) {
+  const auto voter = [](const wire::Slot& slot) {
+    return std::tuple(slot.holder().node(), slot.holder().incarnation(), slot.absent_voter());
+  };
+  return !newer.mark().closed() &&
+         std::ranges::equal(newer.slots(), open.slots(), {}, voter, voter);
+}
+
 }  // namespace
+
+bool Log::is_continued_by(const LogEnd& end) const {
+  if (manifest().extents().empty() || length_of(mark_) == 0) return true;
+  const wire::Extent& ours = open_extent(manifest());
+  const wire::Extent& open = open_extent(end.view.manifest());
+  if (open.id() == ours.id()) return !falls_short_of(end.mark, mark_);
+  if (const wire::Extent* sealed = find_extent(end.view.manifest(), ExtentId{ours.id()}))
+    return !falls_short_of(sealed->mark(), mark_);
+  // It has been compacted since, unless the extent after it says that it has ended empty.
+  return open.position() != ours.position() + 1 || open.mark().has_entrance();
+}
 
 std::vector<Version> Log::advance(const LogEnd& end) {
   // A view that was read before this handle dropped an extent must not bring it back, because it
@@ -36,11 +56,12 @@ std::vector<Version> Log::advance(const LogEnd& end) {
         !manifest().extents().empty() && extent.position() < open_extent(manifest()).position();
     if (passed && extent.mark().closed() && !find_extent(manifest(), id)) dropped.push_back(id);
   }
-  view_ = end.view;
+  const wire::SessionView earlier = std::exchange(view_, end.view);
+  if (!manifest().bases().empty()) keep_inheritance(view_, earlier);
   loss_of_its_end_ = end.loss;
-  sources_.clear();
+  forget_routes();
   table_.set_window(window_of(manifest()));
-  if (newest_view_.revision() > view_.revision()) update_holders(wire::SessionView(newest_view_));
+  if (newest_view_.revision() > view_.revision()) take_holders(wire::SessionView(newest_view_));
   discard_extents(dropped);
   std::erase_if(seen_, [&](const auto& entry) { return !find_extent(manifest(), entry.first); });
   return advance(end.mark);
@@ -79,19 +100,62 @@ Log Log::reopened(const wire::SessionView& view) const {
   Log copy = *this;
   copy.view_ = view;
   copy.newest_view_.Clear();
-  copy.sources_.clear();
+  copy.forget_routes();
   copy.shuffle_ = 0;
   return copy;
 }
 
+void Log::begin_at_snapshot(const wire::SessionView& view, uint64_t snapshot) {
+  const wire::SessionView fork = view_of_snapshot(view, snapshot);
+  advance(LogEnd{fork, open_extent(fork.manifest()).mark()});
+  freeze();
+  snapshot_ = snapshot;
+}
+
+void Log::begin_at_base(const wire::SessionView& view) {
+  LogEnd base{outline_of_base(view)};
+  base.mark = open_extent(base.view.manifest()).mark();
+  advance(base);
+}
+
+// A fork's log continues its base's, so the base's table is incomplete but never wrong.
+void Log::copy_headers_of(const Log& base) {
+  check(seen_.empty(), "a log takes its base's headers before any others");
+  table_ = base.table_;
+  table_.set_window(window_of(manifest()));
+  table_.resize(mark_.blocks());
+  seen_ = base.seen_;
+}
+
+void Log::forget_routes() {
+  sources_.clear();
+  passes_.clear();
+}
+
 void Log::update_holders(const wire::SessionView& newer) {
+  if (!is_of_a_snapshot()) return take_holders(newer);
+  if (newer.revision() < newest_revision()) return;
+  has_outlived_its_snapshot_ = !find_snapshot(newer.manifest(), snapshot_);
+  take_holders(view_of_snapshot(newer, snapshot_));
+}
+
+void Log::take_holders(const wire::SessionView& newer) {
+  if (!newer.ancestors().empty()) {
+    update_inheritance(view_, newer);
+    forget_routes();
+  }
   if (newer.revision() < newest_revision()) return;
   newest_view_ = newer;
-  sources_.clear();
+  forget_routes();
+  if (manifest().has_forkable())
+    *view_.mutable_manifest()->mutable_forkable() = newer.manifest().forkable();
   for (wire::Extent& extent : *view_.mutable_manifest()->mutable_extents()) {
+    if (is_inherited(extent)) continue;
     const wire::Extent* same = find_extent(newer.manifest(), ExtentId{extent.id()});
-    // The slots of the extent that this log takes as open are its voters, so they must not change.
-    if (!same || (!extent.mark().closed() && !is_frozen_)) continue;
+    // The holders of the extent that this log takes as open are its voters, so they must not
+    // change. It may still gain copies (F6).
+    if (!same || (!extent.mark().closed() && !is_frozen_ && !has_the_voters_of(*same, extent)))
+      continue;
     *extent.mutable_slots() = same->slots();
     *extent.mutable_code() = same->code();  // It counts the guests too.
   }
@@ -123,8 +187,10 @@ void Log::discard_extents(const std::vector<ExtentId>& dropped) {
   };
   extents.erase(std::remove_if(extents.begin(), extents.end(), is_dropped), extents.end());
   for (const ExtentId extent : dropped) seen_.erase(extent);
-  sources_.clear();
-  manifest_bytes_ = nominal_bytes(manifest());
+  forget_routes();
+  const bool is_plain = manifest().bases().empty() && !manifest().has_forkable();
+  manifest_bytes_ =
+      is_plain ? nominal_bytes(manifest()) : nominal_bytes(own_extents_of(manifest()));
 }
 
 void Log::discard_dropped(const wire::SessionView& newer) {
@@ -140,6 +206,13 @@ void Log::discard_dropped(const wire::SessionView& newer) {
 
 const wire::Mark& Log::mark_of(const wire::Extent& extent) const {
   return extent.mark().closed() ? extent.mark() : mark_;
+}
+
+bool Log::excludes(ExtentId extent, RecordId record) const {
+  const wire::Extent* named = find_extent(manifest(), extent);
+  const auto seen = seen_.find(extent);
+  return named && seen != seen_.end() && seen->second.runs.covers(mark_of(*named), record.number) &&
+         !includes(extent, record);
 }
 
 bool Log::includes(ExtentId extent, RecordId record) const {
@@ -159,6 +232,8 @@ std::optional<Version> Log::learn(ExtentId extent, const wire::RecordHeader& hea
 void Log::learn(ExtentId extent, int slot, const wire::Listing& listing) {
   const wire::Extent* found = find_extent(manifest(), extent);
   if (!found) return;
+  if (const auto base = is_inherited(*found) ? pupil_.lock() : nullptr)
+    base->learn(extent, slot, listing);
   Seen& seen = seen_[extent];
   seen.listed.set(slot);
   if (listing.has_outline()) seen.fragments[slot].add(numbers_in(listing.outline().fragments()));
@@ -247,11 +322,15 @@ const Version* Log::certain_version(uint32_t index) const {
   const Version* version = table_.version(index);
   for (int i = manifest().extents_size() - 1; version && i >= 0; --i) {
     const wire::Extent& extent = manifest().extents(i);
-    if (extent.position() < version->place.position) break;
+    if (rank_of_position(extent.position()) < rank_of_position(version->place.position)) break;
     if (index < mark_of(extent).unchanged_below()) continue;
     if (last_gap_in(extent) >= version->place) return nullptr;
   }
   return version;
+}
+
+void Log::note_gaps_proven() {
+  if (std::ranges::none_of(manifest().extents(), is_unknown_ancestor)) proven_gap_ = last_gap();
 }
 
 bool Log::is_being_compacted(uint64_t position) const {
@@ -299,6 +378,15 @@ const SharedSources& Log::sources(ExtentId extent, WhomToAsk asking) const {
              found ? sources_to_ask(view_, *found, asking) : std::vector<Source>{});
 }
 
+const std::shared_ptr<const wire::Pass>& Log::pass(ExtentId extent) const {
+  static const std::shared_ptr<const wire::Pass> kNone;
+  if (manifest().bases().empty()) return kNone;
+  const auto [entry, is_new] = passes_.try_emplace(extent);
+  const wire::Extent* found = is_new ? find_extent(manifest(), extent) : nullptr;
+  if (found) entry->second = pass_for(manifest(), *found);
+  return entry->second;
+}
+
 SlotMask Log::known_holders(const Version& version) const {
   SlotMask held = version.held;
   const auto seen = seen_.find(version.extent);
@@ -314,7 +402,9 @@ SlotMask Log::likely_holders(const Version& version) const {
   const auto seen = seen_.find(version.extent);
   if (!extent || seen == seen_.end()) return version.held;
   // A block that a truncation has brought back into the window may not have its parity yet.
-  const bool bulk = version.tier == wire::RecordHeader::BULK || !table_.is_critical(version.index);
+  const bool keeps_parity = manifest().has_forkable() || is_inherited(*extent);
+  const bool bulk = version.tier == wire::RecordHeader::BULK ||
+                    (!keeps_parity && !table_.is_critical(version.index));
   const int usual = (bulk ? bulk_spread(extent->code()) : critical_spread(extent->code())).target;
   if (static_cast<int>(version.held.count()) >= usual) return version.held;
   const SlotMask held = known_holders(version);

@@ -41,6 +41,8 @@ class Log {
   // Where the next record would stand.
   LogPlace end() const;
 
+  // False if that end, which was found later, lacks records that this log has (R25).
+  bool is_continued_by(const LogEnd& end) const;
   // Moves to a later end of the log, and returns the versions that were truncated. The view must
   // have been read before the mark. Otherwise it might lack an extent that was compacted into
   // records that the mark does not include.
@@ -50,6 +52,7 @@ class Log {
   // While a handle catches up, its caller is shown the log as it was before (see Table).
   void hold_shown();
   void show_latest();
+  bool is_catching_up() const { return shown_.has_value(); }
   std::optional<LogPlace> shown_last_gap() const { return shown_ ? shown_->last_gap : last_gap(); }
   std::vector<uint32_t> shown_hidden() const { return shown_ ? shown_->hidden : hidden_blocks(); }
   bool shown_hides_a_block() const { return !shown_hidden().empty(); }
@@ -67,6 +70,17 @@ class Log {
   // A salvaged log stays as it was found, whatever extents the manifest gains or loses later.
   void freeze() { is_frozen_ = true; }
   bool is_frozen() const { return is_frozen_; }
+  // Becomes the frozen log of that snapshot of the view's session.
+  void begin_at_snapshot(const wire::SessionView& view, uint64_t snapshot);
+  bool is_of_a_snapshot() const { return snapshot_ != 0; }
+  // Whether a newer view has shown that snapshot to be removed, and so its blocks to be freed.
+  bool has_outlived_its_snapshot() const { return has_outlived_its_snapshot_; }
+  // Becomes the log of that fork's base, without any holder. It can advance to any end of the fork.
+  void begin_at_base(const wire::SessionView& view);
+  // Takes the headers of such a log, with which this one begins.
+  void copy_headers_of(const Log& base);
+  // While that log lives, it learns every listing that this one does.
+  void teach(std::weak_ptr<Log> base) { pupil_ = std::move(base); }
   std::optional<ErrorCode> loss_of_its_end() const { return loss_of_its_end_; }
 
   // See GatherRoute. Only a read-only handle has one, because only those can be many.
@@ -79,6 +93,8 @@ class Log {
   void discard_dropped(const wire::SessionView& newer);
 
   bool includes(ExtentId extent, RecordId record) const;
+  // Whether another record is known to have that number.
+  bool excludes(ExtentId extent, RecordId record) const;
 
   // These ignore records that are not in the log. The first returns the version that is superseded.
   std::optional<Version> learn(ExtentId extent, const wire::RecordHeader& header, SlotMask held);
@@ -95,7 +111,7 @@ class Log {
   // The block's version, unless a gap could have overwritten or demoted it.
   const Version* certain_version(uint32_t index) const;
   // Every node that has ever held a missing header has answered without it (R11).
-  void note_gaps_proven() { proven_gap_ = last_gap(); }
+  void note_gaps_proven();
   // Only a mark that was sought after that proof shows whether the owner has made a copy.
   bool has_unconfirmed_gaps() const { return proven_gap_ > final_gap_; }
   std::optional<LogPlace> proven_gap() const { return proven_gap_; }
@@ -116,6 +132,8 @@ class Log {
 
   // As `sources_to_ask`, and none if the extent is gone. It is one list until the view changes.
   const SharedSources& sources(ExtentId extent, WhomToAsk asking) const;
+  // What requests for an inherited extent must carry in a secure cluster, or null.
+  const std::shared_ptr<const wire::Pass>& pass(ExtentId extent) const;
   // The slots that were seen to hold it.
   SlotMask known_holders(const Version& version) const;
   // The slots to ask first. These are the slots seen to hold the version, and among those not
@@ -142,6 +160,8 @@ class Log {
     std::vector<uint32_t> hidden;
   };
 
+  void take_holders(const wire::SessionView& newer);
+  void forget_routes();
   const wire::Mark& mark_of(const wire::Extent& extent) const;
   std::optional<LogPlace> last_gap_in(const wire::Extent& extent) const;
   std::optional<Version> learn(const wire::Extent& extent, const wire::RecordHeader& header,
@@ -154,6 +174,9 @@ class Log {
   size_t manifest_bytes_ = 0;
   bool is_frozen_ = false;
   std::optional<ErrorCode> loss_of_its_end_;
+  uint64_t snapshot_ = 0;
+  bool has_outlived_its_snapshot_ = false;
+  std::weak_ptr<Log> pupil_;
   uint64_t shuffle_ = 0;
   wire::Mark mark_;
   Table table_;
@@ -162,6 +185,7 @@ class Log {
   std::optional<LogPlace> final_gap_;
   std::map<ExtentId, Seen> seen_;
   mutable std::map<std::pair<ExtentId, WhomToAsk>, SharedSources> sources_;
+  mutable std::map<ExtentId, std::shared_ptr<const wire::Pass>> passes_;
 };
 
 }  // namespace shardkeep

@@ -52,6 +52,27 @@ const Log* LogCache::find_lent(const wire::Manifest& manifest) const {
   return nullptr;
 }
 
+void LogCache::share_base(Log& log, const wire::SessionView& view) {
+  const auto base_of = [](const auto& of) { return of.manifest().bases().rbegin()->snapshot(); };
+  const auto& extents = view.manifest().extents();
+  if (view.ancestors().empty() || std::ranges::any_of(extents, is_unknown_ancestor)) return;
+  if (const auto found = base_by_snapshot_.find(base_of(view)); found != base_by_snapshot_.end()) {
+    bases_.splice(bases_.end(), bases_, found->second);
+    const std::shared_ptr<Log>& known = found->second->log;
+    return known->last_gap() ? log.teach(known) : log.copy_headers_of(*known);
+  }
+  const auto base = std::make_shared<Log>();
+  base->begin_at_base(view);
+  const size_t records = size_in_records(*base);
+  if (records > max_records_) return;
+  for (records_of_bases_ += records; records_of_bases_ > max_records_; bases_.pop_front()) {
+    records_of_bases_ -= bases_.front().records;
+    base_by_snapshot_.erase(base_of(*bases_.front().log));
+  }
+  base_by_snapshot_[base_of(view)] = bases_.insert(bases_.end(), {base, records});
+  log.teach(base);
+}
+
 bool has_same_extents(const wire::Manifest& a, const wire::Manifest& b) {
   return std::ranges::equal(a.extents(), b.extents(), {}, &wire::Extent::id, &wire::Extent::id);
 }

@@ -29,7 +29,16 @@ class LogCache {
   // null.
   const Log* find_lent(const wire::Manifest& manifest) const;
 
+  // For the log of a fork or a snapshot that has learned no header yet. It takes the inherited ones
+  // from an earlier log with the same base, or else leaves those that it learns for the next. So a
+  // process lists a base once, however many of its forks it opens.
+  void share_base(Log& log, const wire::SessionView& view);
+
  private:
+  struct Base {
+    std::shared_ptr<Log> log;
+    size_t records = 0;
+  };
   struct Entry {
     std::shared_ptr<const Log> log;
     size_t records = 0;
@@ -39,6 +48,9 @@ class LogCache {
   size_t records_ = 0;
   std::multimap<uint64_t, const Log*> lent_;  // By session id.
   std::list<Entry> entries_;                  // The oldest first.
+  std::map<uint64_t, std::list<Base>::iterator> base_by_snapshot_;
+  std::list<Base> bases_;  // The one that was used longest ago first.
+  size_t records_of_bases_ = 0;
 };
 
 // Extents have random ids, so this also shows that no `recover` has cut the log between the two.

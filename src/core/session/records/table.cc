@@ -54,7 +54,7 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
   const LogPlace place{extent.position(), header.number()};
   if (header.has_demotes() && header.demotes() < size()) {
     keep_shown(header.demotes());
-    LogPlace& last = last_demotions_[header.demotes()];
+    LogPlace& last = last_demotions_.try_emplace(header.demotes(), place).first->second;
     last = std::max(last, place);
   }
   const uint32_t index = header.block().index();
@@ -65,8 +65,12 @@ std::optional<Version> Table::learn(const wire::Extent& extent, const wire::Reco
   if (current && current->place >= place) return std::nullopt;
   auto superseded = replace(index, Version::of(place, ExtentId{extent.id()}, header, held),
                             header.block().name());
-  if (const wire::RecordPlace& origin = header.block().origin(); header.block().has_origin()) {
-    origins_[index] = {{origin.position(), origin.number()}, header.block().version()};
+  const wire::RecordHeader::Block& block = header.block();
+  // An inherited copy names a place in another log.
+  if (block.has_origin() && !is_inherited(extent)) {
+    origins_[index] = {{block.origin().position(), block.origin().number()}, block.version()};
+  } else if (block.version() != 0) {
+    origins_[index] = {place, block.version()};
   }
   return superseded;
 }

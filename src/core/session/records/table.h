@@ -16,6 +16,7 @@
 #include "base/sparse_array.h"
 #include "core/flow/slots.h"
 #include "core/session/records/block_class.h"
+#include "core/session/records/inheritance.h"
 #include "shardkeep/types.h"
 
 namespace shardkeep {
@@ -26,7 +27,11 @@ struct LogPlace {
 
   uint64_t position = 0;  // Of its extent.
   uint32_t number = 0;
-  auto operator<=>(const LogPlace&) const = default;
+  bool operator==(const LogPlace&) const = default;
+  auto operator<=>(const LogPlace& other) const {
+    return std::pair(rank_of_position(position), number) <=>
+           std::pair(rank_of_position(other.position), other.number);
+  }
 };
 
 // The header of a block's record, without the name. An owner and a steward each keep one for every
@@ -118,7 +123,7 @@ class Table {
   std::map<uint32_t, LogPlace> last_demotions_;
   std::map<uint32_t, std::string> name_by_index_;
   std::set<std::pair<std::string, uint32_t>> names_;
-  std::map<uint32_t, Origin> origins_;  // Of the versions that are copies.
+  std::map<uint32_t, Origin> origins_;  // Of the versions that are copies, or were restored.
   std::optional<Shown> shown_;
   mutable std::vector<std::weak_ptr<Watcher>> watchers_;
 };

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "core/paxos/mark.h"
+#include "core/paxos/snapshots.h"
 #include "core/session/tuning.h"
 #include "core/stripe/sources.h"
 
@@ -42,6 +43,11 @@ bool has_any_written(const Log& log, const std::vector<const wire::Extent*>& ext
   });
 }
 
+// An ancestor's extent and one that a snapshot needs are not dropped (F2, F5).
+bool is_shared(const Log& log, const wire::Extent& extent) {
+  return is_inherited(extent) || !may_drop_extent(log.manifest(), extent.id());
+}
+
 // It goes by the table and not by the count of what each extent is used for, so that one mistake
 // cannot drop a live record.
 void check_nothing_needs(const Log& log, const std::set<uint64_t>& positions) {
@@ -58,7 +64,9 @@ void check_nothing_needs(const Log& log, const std::set<uint64_t>& positions) {
 
 Compactor::Compactor(Context& context, Log& log, Reader& reader, Writer& writer)
     : context_(context), log_(log), reader_(reader), writer_(writer) {
-  if (log.manifest().extents_size() > 1 && !log.view().has_unsealed()) catch_up();
+  const auto& extents = log.manifest().extents();
+  const bool has_a_sealed_one = extents.size() > 1 && !is_inherited(extents[extents.size() - 2]);
+  if (has_a_sealed_one && !log.view().has_unsealed()) catch_up();
 }
 
 bool Compactor::has_met_a_loss() const {
@@ -150,6 +158,7 @@ bool Compactor::has_only_grown_a_little() const {
   uint64_t records = log_.end().number;
   const auto& extents = log_.manifest().extents();
   for (int i = extents.size() - 2; i >= 0 && extents[i].position() >= last_round_.position; --i) {
+    if (is_inherited(extents[i])) break;
     records += length_of(extents[i].mark());
   }
   return records - last_round_.number == size - size_at_last_round_;
@@ -210,7 +219,7 @@ std::vector<ExtentId> Compactor::unused_extents(const UsageByPosition& usage) co
   for (int i = 0; i < log_.manifest().extents_size() - 1; ++i) {
     const wire::Extent& extent = log_.manifest().extents(i);
     const Usage& own = usage.at(extent.position());
-    const bool stays = own.records() > 0 || own.is_uncertain ||
+    const bool stays = own.records() > 0 || own.is_uncertain || is_shared(log_, extent) ||
                        has_any_written(log_, staying, last_sealed_in(log_, i));
     stays ? staying.push_back(&extent) : unused.push_back(ExtentId{extent.id()});
     if (!stays) positions.insert(extent.position());
@@ -263,20 +272,22 @@ std::vector<const wire::Extent*> Compactor::due_extents(const UsageByPosition& u
   // While memory is short, extents are smaller, and moving one would only fill another.
   const size_t full_bytes = writer_.owner().slots().bytes_that_fit(limits.extent_bytes);
   size_t sparse = 0;
+  size_t sparse_in_snapshots = 0;
   size_t dead = 0;
   std::vector<const wire::Extent*> extents;
   for (const wire::Extent& extent : log_.manifest().extents()) {
     if (!extent.mark().closed() || !usage.contains(extent.position())) continue;
     const Usage& own = usage.at(extent.position());
-    if (own.is_uncertain) continue;
+    if (own.is_uncertain || is_inherited(extent)) continue;
     if (own.records() == 0) continue;  // It has nothing to move, and goes after the next roll.
     const size_t records = length_of(extent.mark());
     dead += records - std::min(records, own.records());
     const bool is_sparse = own.bytes * kSparseBelowOneIn < full_bytes &&
                            own.records() * kSparseBelowOneIn < limits.extent_records;
-    if (is_sparse) ++sparse;
+    if (is_sparse) ++(is_shared(log_, extent) ? sparse_in_snapshots : sparse);
     if (is_sparse || own.records() * 2 < records) extents.push_back(&extent);
   }
+  sparse += sparse_in_snapshots / kSnapshotsExtentsCountOneIn;
   const bool due = sparse > slack * limits.sparse_extents ||
                    dead > slack * (2 * size_t{log_.table().size()} + limits.dead_record_slack);
   if (!due) extents.clear();
@@ -321,14 +332,28 @@ void Compactor::drop(const std::vector<ExtentId>& extents) {
   request.mutable_drop()->set_session_id(log_.manifest().id());
   request.mutable_drop()->set_recoveries(log_.manifest().recoveries());
   for (const ExtentId extent : extents) request.mutable_drop()->add_extents(raw(extent));
+  if (log_.manifest().has_forkable())
+    *request.mutable_drop()->mutable_at() = moment_of(log_.end().position, log_.mark());
   step_ =
       context_.catalog_client.ask(std::move(request), [this, extents](const wire::Reply& reply) {
         if (reply.status() == wire::Reply::CONFLICT) writer_.owner().fence(recovered_error());
         if (reply.status() != wire::Reply::OK) return rest(false);
+        if (is_kept(extents, reply.view())) return;
         context_.runtime.counters.add("compaction.extents_dropped", extents.size());
         log_.discard_extents(extents);
         rest(true);
       });
+}
+
+// A snapshot that another handle has taken keeps all of them. The next round knows of it.
+bool Compactor::is_kept(const std::vector<ExtentId>& extents, const wire::SessionView& now) {
+  const auto is_there = [&](ExtentId id) { return find_extent(now.manifest(), id) != nullptr; };
+  if (!log_.manifest().has_forkable() || std::ranges::none_of(extents, is_there)) return false;
+  context_.runtime.counters.add("compaction.drops_refused");
+  log_.update_holders(now);
+  rest(std::ranges::any_of(
+      extents, [this](ExtentId id) { return !may_drop_extent(log_.manifest(), raw(id)); }));
+  return true;
 }
 
 void Compactor::move_next() {

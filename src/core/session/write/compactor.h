@@ -52,6 +52,7 @@ class Compactor {
   void end_catching_up();
   void run_round();
   void drop(const std::vector<ExtentId>& extents);
+  bool is_kept(const std::vector<ExtentId>& extents, const wire::SessionView& now);
   void move_next();
   void submit(Change change);
   void end_pass();

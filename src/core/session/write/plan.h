@@ -1,35 +1,29 @@
-// Turns a change into a record, by deciding its index, its pin and how much parity it is stored
-// with.
+// Turns a change into records, by deciding the index of each, its pin and how much parity it is
+// stored with.
 #pragma once
 
-#include <deque>
 #include <optional>
+#include <vector>
 
 #include "core/session/records/log.h"
 #include "core/session/write/change.h"
+#include "core/session/write/plans_in_flight.h"
 
 namespace shardkeep {
-
-struct Plan {
-  wire::RecordHeader header;  // The writer adds the number, the ballot and the checksum.
-  uint32_t index = 0;
-  uint32_t blocks_after = 0;
-  bool stored_as_critical = false;
-  // What it does to other blocks, whose parity only the steward changes (R2).
-  bool makes_a_block_bulk = false;
-  bool makes_blocks_critical = false;
-};
 
 // Plans against the session as it will be once the records in flight are acknowledged.
 class WritePlanner {
  public:
-  WritePlanner(const Log& log, const std::deque<const Plan*>& in_flight, uint32_t max_blocks)
+  WritePlanner(const Log& log, PlansInFlight& in_flight, uint32_t max_blocks)
       : log_(log), in_flight_(in_flight), max_blocks_(max_blocks) {}
 
-  // The result is empty if the change would have no effect.
-  Result<std::optional<Plan>> plan(const Change& change) const;
+  // The result is empty if the change would have no effect. A commit is refused if any of its parts
+  // is. The plans in flight are the same afterwards.
+  Result<std::vector<Plan>> plan(const Change& change);
 
  private:
+  // `appends` follow it in its commit.
+  Result<std::optional<Plan>> plan_record(const Change& change, uint32_t appends) const;
   uint32_t size() const;
   const wire::RecordHeader::Block* written_in_flight(uint32_t index) const;
   const std::string& name_of(uint32_t index) const;
@@ -42,11 +36,11 @@ class WritePlanner {
 
   Plan plan_append(const Change& change) const;
   Plan plan_block(const Change& change, uint32_t index, bool pins) const;
-  Plan plan_truncation(uint32_t blocks) const;
+  Plan plan_truncation(uint32_t blocks, uint32_t appends) const;
   Plan plan_demotion(uint32_t index) const;
 
   const Log& log_;
-  const std::deque<const Plan*>& in_flight_;
+  PlansInFlight& in_flight_;
   uint32_t max_blocks_;
 };
 

@@ -45,7 +45,7 @@ void Protection::on_truncated(uint32_t blocks) {
 
 // The first blocks of a session are always written as critical.
 bool Protection::may_have_returned_blocks(uint32_t blocks) const {
-  const WindowSize window = window_of(log_.manifest());
+  const WindowSize window = stored_window_of(log_.manifest());
   return window.last > 0 && blocks > window.first;
 }
 

@@ -38,8 +38,12 @@ void release_superseded(Peers& peers, const Log& log, const std::vector<Version>
 }  // namespace
 
 void Releaser::release(const std::vector<Version>& versions) {
-  waiting_.insert(waiting_.end(), versions.begin(), versions.end());
-  for (const Version& version : versions) waiting_bytes_ += version.size;
+  if (log_.manifest().has_forkable()) return;  // Only the steward knows what snapshots need (F2).
+  for (const Version& version : versions) {
+    if (is_inherited(version.place.position)) continue;
+    waiting_.push_back(version);
+    waiting_bytes_ += version.size;
+  }
   if (!pause_ || waiting_.size() >= kReleaseBatchRecords || waiting_bytes_ >= kReleaseBatchBytes) {
     flush();
   }
@@ -59,8 +63,11 @@ void release_abandoned(Peers& peers, const Log& log, ExtentId extent,
   for (const RecordId record : records) {
     check(!log.includes(extent, record), "a record of the log is not abandoned");
     *request.mutable_release()->add_abandoned() = record_ref(record);
+    if (request.release().abandoned_size() < kMaxRecordsPerRelease) continue;
+    tell_all(peers, log, extent, request);
+    request.Clear();
   }
-  tell_all(peers, log, extent, request);
+  if (request.has_release()) tell_all(peers, log, extent, request);
 }
 
 }  // namespace shardkeep

@@ -17,8 +17,13 @@ void UntoldWrites::on_written(uint64_t call, uint32_t index, bool resizes, bool 
   }
   if (!latest_told_.empty()) {
     Run& last = latest_told_.back();
+    if (last.calls.contains(call)) {
+      last.others.add(index, index + 1);
+      if (resizes) last.others_resized.add(index, index + 1);
+      return;
+    }
     if (last.calls.end == call && last.index_of(call) == index && last.resizes == resizes &&
-        !last.truncates) {
+        !last.truncates && last.others.empty()) {
       ++last.calls.end;
       return;
     }
@@ -45,6 +50,9 @@ void UntoldWrites::disown(CallRange calls) {
     if (first >= end) continue;
     if (!run.truncates) blocks_.add(run.index_of(first), run.index_of(end));
     if (run.resizes) resized_.add(run.index_of(first), run.index_of(end));
+    if (end < run.calls.end) continue;
+    blocks_.add(run.others);
+    resized_.add(run.others_resized);
   }
 }
 

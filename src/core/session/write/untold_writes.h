@@ -30,6 +30,9 @@ class UntoldWrites {
     uint32_t first_index = 0;
     bool resizes = false;
     bool truncates = false;
+    // The further blocks of the last call, if that is a commit, and those that it has resized.
+    RangeSet others = {};
+    RangeSet others_resized = {};
 
     uint32_t index_of(uint64_t call) const { return first_index + (call - calls.first); }
   };

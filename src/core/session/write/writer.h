@@ -1,5 +1,6 @@
 // The owner's pipeline. A change waits in the queue, becomes a record, is scattered over the slots,
 // enters the mark once all earlier records have, and is acknowledged when that mark is chosen (R2).
+// A commit is one write with many records, which enter the mark only when all are stored (R21).
 // A caller's write that fails, of whatever kind and for whatever reason, fails all those behind it.
 // A truncation may be acknowledged after later writes, because it also waits for the steward.
 #pragma once
@@ -24,7 +25,8 @@ class Writer : Owner::Listener {
          std::function<void()> on_progress);
   ~Writer() override;
 
-  // Without a timeout, the change is housekeeping: nothing fails for being queued behind it.
+  // Without a timeout, the change is housekeeping: nothing fails for being queued behind it. The
+  // result is as in Handle::change.
   void submit(Change change, std::optional<Duration> timeout, Callback<uint32_t> done);
 
   // Fails the first write of these calls that has not ended, and so all those behind it.
@@ -50,17 +52,24 @@ class Writer : Owner::Listener {
     std::optional<Duration> timeout;
     Callback<uint32_t> done;
     Pending deadline;
-    Time due{};  // When that runs out.
+    Pending touches;  // Of a commit.
+    Time due{};       // When that runs out.
     std::optional<Time> first_sent;
     bool has_sought_headers = false;
+    Pending working_out;
     Pending confirmation;
     bool is_confirmed = false;  // The handle has been the owner at some time since the call.
   };
 
   struct Record {
-    Write write;
+    std::shared_ptr<Write> write;  // The records of a commit share it.
     Plan plan;
+    ByteView data;
     ExtentId extent{};
+    bool ends_its_write = true;
+    // From when it is sent until it is acknowledged. A commit can be larger than the pipeline, so
+    // all its records but the last leave once they are stored.
+    bool is_in_pipeline = false;
     Pending scatter;  // Of records that go together, the last has it.
     SlotMask sent;
     std::optional<SlotMask> held;
@@ -74,6 +83,7 @@ class Writer : Owner::Listener {
   void on_open() override;
   void on_sealed() override;
   void on_fenced() override;
+  void on_denied(const Error& denial) override;
 
   bool is_overloaded_for(const Change& change, Duration timeout) const;
   void arm(Write& write);
@@ -81,22 +91,30 @@ class Writer : Owner::Listener {
   std::string why_late();
   void pump_soon();
   void pump();
+  void work_out(Write& write);
   uint32_t next_number() const;
   bool is_beyond_extent_limit(const Write& write) const;
   bool waits_for_roll() const;
+  bool is_a_large_commit(const Write& write) const;
   bool has_room_for(const Write& write) const;
-  Result<std::optional<Plan>> plan_next() const;
+  bool has_room_for(size_t bytes) const;
+  Result<std::vector<Plan>> plan_next();
   bool puts_off_refusal(Write& write, const Error& refusal);
   bool confirms_first(Write& write);
-  void start_next(Result<std::optional<Plan>> plan);
-  void add_record(Write write, Plan plan);
+  void start_next(Result<std::vector<Plan>> plans);
+  void add_records(Write write, std::vector<Plan> plans);
+  void fill_pipeline();
+  void leave_pipeline(Record& record);
   void scatter_from(size_t first);
   void scatter_together(const std::vector<Record*>& group);
   void on_scattered(const std::vector<Record*>& group, const Scattered& result);
   void propose_stored();
+  const Record* oldest_unstored() const;
+  bool awaits_eviction();
   bool is_stuck();
   bool is_held_up_by_housekeeping();
-  void acknowledge(Record& record, bool resizes);
+  void note_in_log(const Record& record, bool resizes);
+  void acknowledge(Record& last);
 
   void on_full(const Error& full);
   void give_up_housekeeping(const Error& why);
@@ -119,8 +137,13 @@ class Writer : Owner::Listener {
   uint64_t next_id_ = 1;
   std::deque<Write> queue_;
   std::deque<Record> records_;
-  std::deque<const Plan*> plans_;  // Theirs.
-  size_t record_bytes_ = 0;
+  PlansInFlight plans_;  // Theirs.
+  // So many of the first records have entered the pipeline, and are on their slots.
+  size_t sent_ = 0;
+  size_t stored_ = 0;
+  Time last_stored_at_ = Time::min();
+  size_t pipeline_records_ = 0;
+  size_t pipeline_bytes_ = 0;
   uint64_t callers_writes_ = 0;
   uint64_t failures_ = 0;
   Error last_failure_;  // As it is reported to the writes behind it.

@@ -1,0 +1,3 @@
+module keeplines
+
+go 1.19

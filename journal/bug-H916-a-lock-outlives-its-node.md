@@ -1,15 +1,0 @@
-# H916: a node that had exited still held its arena
-
-**Found by** a test of `up` that failed in 2 of 40 runs side by side.
-
-**How it showed.** A node that was started right after its predecessor had been killed said that the arena "is in use by another process", and exited.
-
-**Cause.** The lock was on the descriptor that the node maps, and a mapping keeps that open. Whoever reads a process's `cmdline` or `smaps` in /proc, as `ps` and
-monitors do, holds its mappings meanwhile, even past its exit. The other tests' `shardkeep` commands were such readers.
-
-**A wrong guess.** The test was thought not to wait for all threads to exit. It did.
-
-**Fix.** The lock has a descriptor of its own, which nothing maps. The kernel closes it after the last thread has left the memory. The locks of a node's folder and
-disk were never mapped.
-
-**Test.** `test_an_arena_is_free_once_its_node_has_exited_although_a_monitor_reads_its_memory` failed in 3 of 3 runs without the fix.
