@@ -2,6 +2,7 @@
 
 import ast
 import os
+import runpy
 import select
 import subprocess
 import sys
@@ -15,6 +16,9 @@ from pathlib import Path
 import faults
 import pytest
 import shardkeep
+
+ROOT = Path(__file__).resolve().parents[2]
+pytest_configure = runpy.run_path(str(ROOT / "tests/own_session.py"))["pytest_configure"]
 
 
 @pytest.fixture(autouse=True, scope="session")

@@ -67,7 +67,7 @@ def run_contained(work, seconds):
         return wait_for(fork(work))
 
     def contain():
-        os.setpgid(0, 0)
+        os.setsid()  # For a fair share of the cores: see ../own_session.py.
         if not is_isolated:
             return work()
         if LIBC.unshare(CLONE_NEWNS | CLONE_NEWIPC | CLONE_NEWPID | CLONE_NEWNET) != 0:
