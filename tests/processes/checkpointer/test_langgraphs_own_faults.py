@@ -145,14 +145,19 @@ def repeated_answer(saver: Any, way: str) -> set[Any]:
 
 
 def tools_that_swap(saver: Any, way: str) -> set[Any]:
-    got, slow = set(), ["pay"]
+    """The slow tool asks only after the other has its answer, or has asked in a node of its own."""
+    got, slow, turns = set(), ["pay"], dict[object, asyncio.Event]()
 
     @tool
     async def act(word: str) -> None:
         """Asks first."""
-        for _ in range(1000 * (word in slow)):
-            await asyncio.sleep(0.0001)
+        turn = turns.setdefault(asyncio.get_running_loop(), asyncio.Event())
+        if word in slow:
+            await turn.wait()
+        elif way == "own node":
+            turn.set()
         got.add((word, asker(way)(word)))
+        turn.set()
 
     calls = [{"name": "act", "args": {"word": it}, "id": it, "type": "tool_call"} for it in WORDS]
     builder = StateGraph(MessagesState).add_node("tools", ToolNode([act]))
