@@ -67,7 +67,7 @@ typedef struct shardkeep_slow_call {
 
 // docs/reference/settings.md describes these. A NULL string is taken from the environment.
 typedef struct shardkeep_client_options {
-  const char* seeds;  // Any nodes of the cluster, as "host:port,host:port,...".
+  const char* seeds;  // Any nodes of the cluster, as "ID@host:port,host:port,...".
   const char* token;
   const char* tls;
   const char* dscp;

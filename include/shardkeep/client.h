@@ -18,8 +18,8 @@
 namespace shardkeep {
 
 struct ClientOptions {
-  // The addresses of some nodes of the cluster, as "host:port,host:port,...". Any nodes will do,
-  // and some of them may be down. If this is empty, the client uses the environment variable
+  // The cluster's id and the addresses of some of its nodes, as "ID@host:port,host:port,...". Any
+  // nodes will do, and some may be down. If this is empty, the client uses the environment variable
   // SHARDKEEP_SEEDS, or else the local cluster that `shardkeep up` started with its defaults.
   std::string seeds;
   // The timeout of each call that does not set its own.
@@ -33,9 +33,8 @@ struct ClientOptions {
   // The DSCP marks on the client's packets: "off", or changes to the defaults such as
   // "critical=26,bulk=10". If this is empty, the client uses the variable SHARDKEEP_DSCP.
   std::string dscp = {};
-  // The cluster's name, as its nodes have it. Seeds in any other cluster are then ignored. If this
-  // is empty, the client uses the variable SHARDKEEP_CLUSTER, or else follows most of its seeds.
-  // Either way it stays with the cluster that it has found.
+  // The cluster's id, if the seeds lack it, or a name that the cluster must have. If this is empty,
+  // the client uses the variable SHARDKEEP_CLUSTER.
   std::string cluster = {};
   // Names the cause of each call that has taken at least `slow_after`, other than `await_changes`.
   // It runs on the client's thread just before the call ends, so it must return quickly. It is off

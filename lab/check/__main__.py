@@ -29,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
 
     inspect = commands.add_parser("inspect", help="ask the nodes where the fragments are")
     inspect.add_argument("run", type=Path)
-    inspect.add_argument("--seeds", required=True, help="host:port,...")
+    inspect.add_argument("--seeds", required=True, help="ID@host:port,...")
     inspect.add_argument("--probe", required=True, help="the program shardkeep-probe")
     inspect.add_argument("--skip", default="", help="name,...: nodes that count as holding nothing")
     mode = inspect.add_mutually_exclusive_group(required=True)

@@ -63,7 +63,7 @@ def test_a_bad_token_leaves_the_old_one_in_force(connect, token, tmp_path):
             pytest.raises(shardkeep.Invalid, client.set_token, bad)
         assert session.append(b"still") == 0 and client.sessions() == ["s"]
     with pytest.raises(shardkeep.Invalid, match="in the clear"):
-        shardkeep.connect("127.0.0.1:1").set_token(token(ALICE))
+        shardkeep.connect("0123456789abcdef@127.0.0.1:1").set_token(token(ALICE))
 
 
 def test_a_prefix_narrows_names_and_filters_lists(connect, token):

@@ -3,8 +3,6 @@
 #include <charconv>
 
 #include "app/cli/size_flag.h"
-#include "app/client/settings.h"
-#include "app/daemon/fatal_error.h"
 #include "io/crypto/watched_files.h"
 
 namespace shardkeep::cli {
@@ -47,26 +45,17 @@ CLI::Option* add_snapshot(CLI::App& command, const char* flag, std::optional<uin
   return command.add_option_function<std::string>(flag, set, help)->type_name("ID");
 }
 
-const ClientOptions& named(const ClientOptions& cluster) {
-  if (or_throw(find_seeds(cluster)).cluster.is_given()) return cluster;
-  throw FatalError(ErrorCode::kInvalid,
-                   "in the wrong cluster this command could cost data, and an address may have "
-                   "passed to another "
-                   "one. Give the seeds with the cluster's id, as `shardkeep status` shows "
-                   "them, or its name with --cluster or in SHARDKEEP_CLUSTER");
-}
-
 CLI::App& add_client_command(CLI::App& app, ClientOptions& client, const char* name,
                              const char* help) {
   CLI::App& command = *app.add_subcommand(name, help);
   command
       .add_option("--seeds", client.seeds,
-                  "Any nodes, as ID@host:port,... or without the cluster's id (default: "
+                  "Any nodes, as ID@host:port,... (default: "
                   "$SHARDKEEP_SEEDS, or else the cluster of a plain `shardkeep up`)")
       // No seeds would mean those of the environment, which may be another cluster's.
       ->check([](const std::string& seeds) { return seeds.empty() ? "it is empty" : ""; });
   command.add_option("--cluster", client.cluster,
-                     "Ignore seeds in a cluster of another name (default: $SHARDKEEP_CLUSTER)");
+                     "The cluster's id, or a name that it must have (default: $SHARDKEEP_CLUSTER)");
   add_seconds(command, "--timeout", client.timeout, "For each call (default: 30)");
   command.add_option("--tls", client.tls, "The cluster's ca.pem (default: $SHARDKEEP_TLS)");
   // There is no --token, which `ps` would show.

@@ -21,7 +21,4 @@ void add_owner(CLI::App& command, std::string& label);
 CLI::Option* add_snapshot(CLI::App& command, const char* flag, std::optional<uint64_t>& id,
                           const char* help);
 
-// For a command that must know which cluster is meant, by its id or its name (R15).
-const ClientOptions& named(const ClientOptions& cluster);
-
 }  // namespace shardkeep::cli

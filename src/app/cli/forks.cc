@@ -35,10 +35,7 @@ void check_forkable(Client& client, const std::string& name) {
 
 void run_snapshot(const ForkFlags& flags) {
   Client client = flags.connect();
-  if (flags.taking.keep_last) {
-    named(flags.cluster);
-    check_forkable(client, flags.session);
-  }
+  if (flags.taking.keep_last) check_forkable(client, flags.session);
   Session session =
       or_throw(flags.taking.keep_last ? client.resume(flags.session) : client.open(flags.session));
   fmt::print("{}\n", or_throw(noting_a_recovery(session).snapshot(flags.taking)).id);
@@ -65,7 +62,6 @@ void run_fork(const ForkFlags& flags) {
 }
 
 void run_rewind(const ForkFlags& flags) {
-  named(flags.cluster);
   Client client = flags.connect();
   check_forkable(client, flags.session);
   or_throw(client.open_snapshot(flags.given()));
@@ -113,7 +109,6 @@ void add_fork_commands(CLI::App& app) {
                       run_rewind));
   with_a_snapshot(
       add("drop", "Drop a snapshot; its forks keep their blocks", [](const ForkFlags& given) {
-        named(given.cluster);
         or_throw(given.connect().drop(given.given()));
       }));
 }

@@ -56,11 +56,17 @@ def until_unlocked(shell, release, nodes):
         shell.until(lambda: all(is_unlocked(node["arena"]) for node in nodes))
 
 
+def name_the_cluster(shell, node):
+    """The seeds that 0.2.0's `up` has noted lack the id."""
+    shell.env["SHARDKEEP_CLUSTER"] = shell.status("--seeds", node["address"])["cluster"]
+
+
 def upgrade(shell, nodes):
     """The steps of docs/operating/maintenance.md."""
     shell.stop_all(nodes)
     install(shell, NEW, nodes)
     shell.start_nodes(nodes)
+    name_the_cluster(shell, nodes[0])
     kept = [each["counters"].get("server.kept_incarnations") for each in shell.status()["nodes"]]
     assert kept == [1] * len(nodes)
 

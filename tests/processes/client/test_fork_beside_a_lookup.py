@@ -66,4 +66,4 @@ def test_a_forked_child_reaches_the_cluster(host):
 
 def test_a_fork_waits_for_the_end_of_a_lookups_thread(tmp_path):
     program = build("fork_as_a_lookup_ends.c", tmp_path)
-    assert run(program, SHARDKEEP_SEEDS="localhost:1") == "free"
+    assert run(program, SHARDKEEP_SEEDS="0123456789abcdef@localhost:1") == "free"

@@ -92,7 +92,7 @@ def test_a_hosts_block_outlives_three_racks_whatever_the_host_defines(host, tmp_
 def test_a_program_whose_code_gives_a_wrong_answer_does_not_start(command, tmp_path):
     wrong = library_with(MULTIPLY_AS_AES_DOES, tmp_path)
     flags = {
-        "ls": ["--seeds=127.0.0.1:1"],
+        "ls": ["--seeds=0123456789abcdef@127.0.0.1:1"],
         "node": [
             "--rack=a",
             f"--dir={tmp_path}",

@@ -54,7 +54,7 @@ def test_a_file_in_utf_16_is_refused_as_such(tmp_path, name):
         "token.keys": ["token", tmp_path, "--admin"],
         "token": ["ls", f"--token-file={path}"],
         "node.toml": ["node", f"--config={path}"],
-        "ca.pem": ["ls", "--seeds=127.0.0.1:1", f"--tls={path}"],
+        "ca.pem": ["ls", "--seeds=0123456789abcdef@127.0.0.1:1", f"--tls={path}"],
     }[name]
     assert f"{path} is in UTF-16" in refusal(*words)
 
