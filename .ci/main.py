@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -12,6 +13,7 @@ from stages import STAGES, Kind, Stage
 from summary import Outcome, describe, summarize
 
 LOGS = Path("build/ci")
+LONG_RUN_S = 75 * 60
 
 
 def this_machine() -> Machine:
@@ -40,11 +42,25 @@ def start(stage: Stage, machine: Machine) -> int:
         return os.posix_spawnp(command[0], command, os.environ, file_actions=[no_input, *outputs])
 
 
+def is_told_at_once(outcome: Outcome) -> bool:
+    """A log opens with its first failure, since a reader may see only its start."""
+    return not outcome.passed or sys.stdout.isatty()
+
+
+def tell_of_a_hang(running: list[Stage]) -> None:
+    """Whoever started the run may soon end it, and should learn what it was waiting for."""
+    for stage in running:
+        lines = (LOGS / stage.target).read_text(errors="replace").splitlines()
+        print(f"--- make {stage.target}: still running", *lines[-10:], sep="\n", flush=True)
+
+
 def run(waiting: list[Stage], machine: Machine) -> bool:
     LOGS.mkdir(parents=True, exist_ok=True)
     origin = time.monotonic()
     running: dict[int, tuple[Stage, float]] = {}
     outcomes: list[Outcome] = []
+    signal.signal(signal.SIGALRM, lambda *_: tell_of_a_hang([it for it, _ in running.values()]))
+    signal.alarm(LONG_RUN_S)
     while True:
         passed = {each.stage.target for each in outcomes if each.passed}
         others = [stage for stage, _ in running.values()]
@@ -60,7 +76,9 @@ def run(waiting: list[Stage], machine: Machine) -> bool:
         output = (LOGS / stage.target).read_text(errors="replace")
         times = began_s, time.monotonic() - origin, usage.ru_utime + usage.ru_stime
         outcomes.append(Outcome(stage, status == 0, output, *times))
-        print(describe(outcomes[-1]), flush=True)
+        if is_told_at_once(outcomes[-1]):
+            print(describe(outcomes[-1]), flush=True)
+    print(*(describe(each) for each in outcomes if not is_told_at_once(each)), sep="\n")
     print(summarize(outcomes, not_run=waiting))
     return not waiting and all(each.passed for each in outcomes)
 
