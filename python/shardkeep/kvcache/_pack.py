@@ -78,8 +78,9 @@ class Pack:
         self._versions = [] if is_owned else list(map(_version_of, blocks))
 
     def add(self, keys: Sequence[str]) -> None:
-        self.places.update(zip(keys, range(self.length, self.length + len(keys))))
-        self.length += len(keys)
+        # The places are taken first, or Ctrl-C could leave one with these keys to the next chunks.
+        first, self.length = self.length, self.length + len(keys)
+        self.places.update(zip(keys, range(first, self.length)))
         self.grown_at = time.monotonic()
 
     def ends_with(self, key: str | None) -> bool:

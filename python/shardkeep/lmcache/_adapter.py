@@ -22,6 +22,7 @@ from lmcache.v1.distributed.internal_api import L2StoreResult
 from lmcache.v1.distributed.l2_adapters.base import L2AdapterInterface
 from lmcache.v1.platform import create_event_notifier
 
+from .._errands import Errand
 from .._errors import Invalid
 from ..kvcache import Space
 from ..kvcache._settings import WHOLE_SALT, open_store, values_of_callers
@@ -45,6 +46,12 @@ class _Row(NamedTuple):
     space: Space
     places: list[int]  # In the task.
     keys: list[str]
+
+
+def _start(pool: futures.Executor, work: Callable[[], None]) -> None:
+    """Raising for a lack of threads would leave a task that uses buffers which LMCache takes back."""
+    if not (errand := Errand(work)).offer_to(pool):
+        errand.run()
 
 
 class _Tasks:
@@ -87,11 +94,11 @@ class _Tasks:
                 end()
 
         for row in rows:
-            self.pool.submit(run, row)
+            _start(self.pool, partial(run, row))
         if not rows:
             end()
         if end_by:  # Locks of one kind end in their order, so one thread can watch them all.
-            self._watcher.submit(watch, end_by)
+            _start(self._watcher, partial(watch, end_by))
         return task
 
     def close(self) -> None:
