@@ -1,4 +1,5 @@
 // An owner's list vouches only for the writes of which its caller was told (R19).
+#include "core/session/tuning.h"
 #include "tests/scenarios/scenario.h"
 
 namespace shardkeep::sim {
@@ -61,6 +62,18 @@ TEST_F(OwnersList, NorForAWriteThatWasAbandonedAsItEnded) {
   ASSERT_TRUE(a.write(1, "new").ok());
   cancel_the_last_call();
   EXPECT_THAT(has_versions(), ElementsAre(true, false, true));
+}
+
+TEST_F(OwnersList, NorForOneThatWasAbandonedBeforeMoreWritesThanAreRemembered) {
+  const uint64_t call = a.handle().next_call();
+  ASSERT_TRUE(a.write(1, "new").ok());
+  for (size_t i = 0; i < kRunsOfWritesRemembered; ++i) ASSERT_TRUE(a.write(2, "new").ok());
+  cancel_the_last_call();
+  EXPECT_THAT(has_versions(), ElementsAre(true, true, false));
+  a.handle().cancel({call, call + 1});
+  EXPECT_FALSE(has_versions()[1]);
+  for (uint32_t index = 0; index < 3; ++index) ASSERT_TRUE(a.write(index, "new").ok());
+  EXPECT_THAT(has_versions(), ElementsAre(true, true, true));
 }
 
 }  // namespace

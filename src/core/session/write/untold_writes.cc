@@ -1,8 +1,20 @@
 #include "core/session/write/untold_writes.h"
 
+#include <algorithm>
+
 #include "core/session/tuning.h"
 
 namespace shardkeep {
+namespace {
+
+void widen(RangeSet::Range& span, const RangeSet& more) {
+  if (more.empty()) return;
+  const uint32_t start = more.ranges().front().start;
+  span = {span.end == 0 ? start : std::min(span.start, start),
+          std::max(span.end, more.ranges().back().end)};
+}
+
+}  // namespace
 
 void UntoldWrites::on_written(uint64_t call, uint32_t index, bool resizes, bool is_told) {
   if (!is_told) {
@@ -39,11 +51,27 @@ void UntoldWrites::on_truncated(uint64_t call, uint32_t blocks, bool is_told) {
 }
 
 void UntoldWrites::remember(const Run& run) {
-  if (latest_told_.size() == kRunsOfWritesRemembered) latest_told_.pop_front();
+  if (latest_told_.size() == kRunsOfWritesRemembered) {
+    earlier_.take(latest_told_.front());
+    latest_told_.pop_front();
+  }
   latest_told_.push_back(run);
 }
 
+void UntoldWrites::Earlier::take(const Run& run) {
+  end_of_calls = std::max(end_of_calls, run.calls.end);
+  const RangeSet own(run.first_index, run.index_of(run.calls.end));
+  if (!run.truncates) widen(blocks, own);
+  if (run.resizes) widen(resized, own);
+  widen(blocks, run.others);
+  widen(resized, run.others_resized);
+}
+
 void UntoldWrites::disown(CallRange calls) {
+  if (calls.first < std::min(calls.end, earlier_.end_of_calls)) {
+    blocks_.add(earlier_.blocks.start, earlier_.blocks.end);
+    resized_.add(earlier_.resized.start, earlier_.resized.end);
+  }
   for (const Run& run : latest_told_) {
     const uint64_t first = std::max(calls.first, run.calls.first);
     const uint64_t end = std::min(calls.end, run.calls.end);

@@ -37,11 +37,21 @@ class UntoldWrites {
     uint32_t index_of(uint64_t call) const { return first_index + (call - calls.first); }
   };
 
+  // The runs for which there is no room. Each of their calls counts as having written all of these.
+  struct Earlier {
+    uint64_t end_of_calls = 0;
+    RangeSet::Range blocks;
+    RangeSet::Range resized;
+
+    void take(const Run& run);
+  };
+
   void remember(const Run& run);
 
   RangeSet blocks_;
   RangeSet resized_;
   std::deque<Run> latest_told_;
+  Earlier earlier_;
 };
 
 }  // namespace shardkeep
