@@ -1,19 +1,23 @@
-# W1223: with bare seeds, one stranger outvotes any number of silent seeds (open)
+# W1223: with bare seeds, one stranger outvoted any number of silent seeds
 
 An independent test of real processes, by a model, stopped all nodes of a cluster and gave one of their addresses to a node of another. A new client with three bare seeds then read the other
-cluster's session of the same name. With the cluster's id in the seeds, or a name that differs, it said *unavailable*. With TLS or tokens, the other cluster must also admit the client.
+cluster's session of the same name. The cluster's name does not help, since both may have the default. With TLS or tokens, the other cluster must also admit the client.
 
-**The cause.** Once all seeds have been asked, any lead will do. A client cannot tell this story from the promised one in which only one of its seeds is alive.
+**The cause.** The client was never told which cluster is meant. One live seed among silent ones looks the same whether it is a stranger, or the last that three dead racks have left. So
+every rule for bare seeds either answers wrongly in the first case, or fails in the second, which is the main job.
 
-| A cure (all reasoned) | Why it was not built |
+| A cure (all reasoned) | Why it lost |
 |---|---|
-| Most of the listed seeds must agree | A resume would fail when three racks take two of three seeds, which is the main job |
+| Most of the listed seeds must agree | A resume would fail when three racks take two of three seeds. A single seed still misleads |
 | A lone seed must know the other seeds as members | Seeds are often names or balancers, which are no member's address. Replaced machines are no members either |
 | The client remembers the id in a file | A new host has no such file, and a cluster that is founded again would be refused |
+| Demand a name | Names repeat |
 
-**Why no cure can be whole.** Bare seeds are only addresses. A user who lists the same addresses and means the cluster that answers there sends the same bytes and gets the same replies, and must be served.
-With one seed, or with most of the addresses passed on, there is not even a vote to doubt. So the options above only trade this wrong answer for refusals of correct programs, which the guides of 0.2.0 and 0.3.0 have taught.
+**The fix.** `find_seeds`, through which every interface goes, refuses seeds without the id, and says how to get it. So the mistake shows at the first `connect`, and not during an outage. The id may
+stand in `SHARDKEEP_CLUSTER` instead. `status` still takes one bare address, and shows that machine's id. The commands' vote among seeds is gone, and so is their list of those that needed a name.
 
-The id in the seeds is the cure, and `status` and `up` print seeds with it.
+**What it cost.** One step of the upgrade. We first left the bug open to spare users that, which was the wrong trade.
 
-`BareSeeds.LeadToNoOtherClusterWhileTheirOwnIsDown` is expected to fail.
+**What remains.** `SeedPoll`'s vote now serves only the simulator's clients. Removing it shifts every simulated seed, so that is a change of its own.
+
+**Tests.** `test_seeds_are_refused_without_the_clusters_id`, `test_no_command_trusts_bare_seeds` and `SeedsWithTheId.LeadToNoOtherClusterWhileTheirOwnIsDown`.

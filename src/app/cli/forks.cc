@@ -108,9 +108,8 @@ void add_fork_commands(CLI::App& app) {
                       "Take a session from its owner, and give it a snapshot's blocks again",
                       run_rewind));
   with_a_snapshot(
-      add("drop", "Drop a snapshot; its forks keep their blocks", [](const ForkFlags& given) {
-        or_throw(given.connect().drop(given.given()));
-      }));
+      add("drop", "Drop a snapshot; its forks keep their blocks",
+          [](const ForkFlags& given) { or_throw(given.connect().drop(given.given())); }));
 }
 
 }  // namespace shardkeep::cli
