@@ -16,4 +16,5 @@ disk were never mapped.
 
 **It came back in a test of the upgrade,** because 0.3.0 still has it. `test_a_session_that_was_left_halfway_is_recovered_whole` kills a node of 0.3.0, and starts
 the new release a few milliseconds later. That was refused in about 1 of 7 tries with 16 copies side by side, always with this message, and never got ready. The wrong guess
-was a fault in readiness. The test now waits for the lock, after 0.3.0 only. An operator installs a package in between, and systemd starts a refused node again.
+was a fault in readiness. At first only that test waited for the lock, although a clean stop has the same race. Now every stop of 0.2.0 or 0.3.0 in those tests does.
+`test_these_tests_start_no_node_before_its_arena_is_free` keeps the lock alive on purpose, and fails in both its cases without that wait. An operator installs a package in between, and systemd starts a refused node again.

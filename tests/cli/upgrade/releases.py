@@ -1,5 +1,6 @@
 """The earlier releases that `make test-upgrade` has built, and what an operator does with them."""
 
+import contextlib
 import fcntl
 import os
 import shutil
@@ -47,17 +48,21 @@ def is_unlocked(arena):
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             return False
+        fcntl.flock(file, fcntl.LOCK_UN)  # Another thread's new child may share the descriptor.
     return True
 
 
-def until_unlocked(shell, release, nodes):
-    """A killed node of 0.3.0 or earlier keeps its arena's lock while /proc has a reader (H916)."""
-    if release in (V0_2, V0_3):
-        shell.until(lambda: all(is_unlocked(node["arena"]) for node in nodes))
+def keeps_its_lock_past_its_exit(process):
+    """A node of 0.3.0 or earlier does, for as long as somebody reads its files in /proc."""
+    with contextlib.suppress(OSError):
+        program = Path(f"/proc/{process['pid']}/exe").readlink()
+        return "arena" in process and program in map(program_of, (V0_2, V0_3))
+    return False
 
 
 def name_the_cluster(shell, node):
     """The seeds that 0.2.0's `up` has noted lack the id."""
+    shell.until(lambda: shell.start("status", "--seeds", node["address"]).wait() == 0)
     shell.env["SHARDKEEP_CLUSTER"] = shell.status("--seeds", node["address"])["cluster"]
 
 

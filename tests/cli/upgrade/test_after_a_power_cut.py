@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from releases import LAST, NEW, V0_3, cut_the_power, from_each, install, program_of, until_unlocked
+from releases import LAST, NEW, V0_3, cut_the_power, from_each, install, program_of
 
 NAMES = [f"s{i}" for i in range(3)]
 
@@ -23,7 +23,6 @@ def test_a_session_that_was_left_halfway_is_recovered_whole(shell, release, rebo
         shell.until(lambda node=node: shell.fetch(node["http"], "/metrics")[0] == 200)
         shell.stop(node, signal.SIGKILL)
 
-    until_unlocked(shell, release, nodes)
     install(shell, NEW, nodes)
     shell.start_nodes(nodes)
     shell.until(lambda: all(name.encode() in shell.run("status") for name in NAMES))

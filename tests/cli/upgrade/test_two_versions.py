@@ -14,6 +14,7 @@ from releases import (
     WIRE_VERSIONS,
     from_each,
     install,
+    name_the_cluster,
     program_of,
     restore_etcd,
     take_snapshot,
@@ -53,7 +54,8 @@ def keys_in(member):
 
 def try_to_do_harm(shell, release, seed, others):
     """With the earlier program, through a node of its own release."""
-    shell.program = program_of(release)
+    shell.program, env = program_of(release), shell.env
+    shell.env = env | {"SHARDKEEP_CLUSTER": "shardkeep"}  # It would take the id for another name.
     flags = ("--seeds", seed["address"], "--timeout", 5)
     commands = [("rm", "kept"), ("recover", "kept"), ("put", "other", "/dev/null")]
     commands += [("forget", node["name"]) for node in others]
@@ -62,7 +64,7 @@ def try_to_do_harm(shell, release, seed, others):
     for words, child in [(words, shell.start(*words, *flags)) for words in commands]:
         errors = child.communicate(timeout=200)[1]
         assert child.returncode in (UNAVAILABLE, 7), (words, errors)
-    shell.program = program_of(NEW)
+    shell.program, shell.env = program_of(NEW), env
 
 
 @from_each(V0_2, V0_3, LAST)
@@ -74,7 +76,10 @@ def test_each_release_refuses_the_other_and_names_both_versions(shell, release):
         assert f"version {theirs} of shardkeep's protocol, and this program version {own}" in error
 
     nodes, _ = start(shell, release)
+    if release == V0_2:  # It shows no id, and this program calls nobody without one.
+        shell.env["SHARDKEEP_CLUSTER"] = "0123456789abcdef"
     expect_a_refusal(NEW, release)
+    del shell.env["SHARDKEEP_CLUSTER"]
     upgrade(shell, nodes)
     assert shell.run("get", "kept") == b"from before"
     expect_a_refusal(release, NEW)
@@ -109,6 +114,7 @@ def test_a_node_that_is_upgraded_alone_waits_and_the_cluster_goes_on(shell, rele
     install(shell, NEW, others)
     shell.start_nodes(others)
     shell.until_ready(nodes)
+    name_the_cluster(shell, early)
     assert shell.run("get", "kept") == b"from before, and after"
 
 
@@ -136,6 +142,7 @@ def test_a_node_that_was_left_running_can_change_nothing(shell, release):
     shell.stop_all(others)
     install(shell, NEW, others)
     shell.launch(others)
+    name_the_cluster(shell, others[0])
     shell.until(lambda: shell.start("put", "kept", "/dev/null").wait() == 0)
     # A lone node of 0.2.0 counts the others as up, and so refuses to forget them by itself.
     try_to_do_harm(shell, release, left, [] if release == V0_2 else others)
@@ -231,6 +238,7 @@ def test_an_update_rack_by_rack_that_ignores_all_refusals_loses_no_write(shell, 
         finally:
             stop.set()
     shell.until_ready(nodes)
+    name_the_cluster(shell, nodes[0])
     for it, run in zip(appenders, runs):
         run.result()
         blocks = [it.block(index) for index in range(it.acknowledged + 1)]
