@@ -1,49 +1,33 @@
-"""The status page, in headless Chromium. Each look leaves a picture in the test's folder."""
+"""The status page, in headless Chromium."""
 
 import http.server
 import json
 import os
 import re
 import signal
-import subprocess
-import tempfile
 import threading
 
-CHROMIUM = [
-    "chromium",
-    "--headless",
-    "--disable-gpu",
-    "--disable-quic",
-    "--no-first-run",
-    "--disable-sync",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--no-proxy-server",
-    "--virtual-time-budget=1000",
-    "--hide-scrollbars",
-    "--dump-dom",
-]
-if os.geteuid() == 0:
-    CHROMIUM.append("--no-sandbox")
+from browser import opened
+
+ONCE_DRAWN = """
+    document.querySelector("[data-rack], body.stale")
+    && (!location.hash || document.getElementById("session").hasChildNodes())
+    && document.documentElement.outerHTML
+"""
 
 
-def look(shell, url, picture, size="1200,720", tries=3):
-    """The page as its script has left it. On a busy machine Chromium sometimes never ends, although
-    a node closes every connection within 15 s. It is then started again."""
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as profile:
-        flags = [f"--user-data-dir={profile}", f"--screenshot={picture}", f"--window-size={size}"]
-        command = ["timeout", "--signal=KILL", "40", *CHROMIUM, *flags, url]
-        done = subprocess.run(command, cwd=shell.home, capture_output=True, text=True)
-    if done.returncode == -signal.SIGKILL and tries > 1:
-        return look(shell, url, picture, size, tries - 1)
-    assert done.returncode == 0, done.stderr
-    return done.stdout.split("<script>")[0]
+def look(shell, url):
+    """The page as its script has left it."""
+    pages = []
+    with opened(url) as tab:
+        shell.until(lambda: pages.append(tab.value_of(ONCE_DRAWN)) or pages[-1])
+    return pages[-1].split("<script>")[0]
 
 
-def look_until(shell, url, picture, pattern):
+def look_until(shell, url, pattern):
     """The first page that matches. A node's report may be a second old, or lack a late node."""
     pages = []
-    shell.until(lambda: pages.append(look(shell, url, picture)) or re.search(pattern, pages[-1]))
+    shell.until(lambda: pages.append(look(shell, url)) or re.search(pattern, pages[-1]))
     return pages[-1]
 
 
@@ -58,7 +42,7 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
     for name in ("<b>&é", *(f"agent-{number}" for number in range(7))):
         shell.run("put", name, "-", "--critical", stdin=os.urandom(2 << 20))
         shell.run("put", name, "-", stdin=os.urandom(12 << 20))
-    look_until(shell, url, "well.png", "Everything is readable, and any 2")
+    look_until(shell, url, "Everything is readable, and any 2")
 
     def ask(path):
         return json.loads(shell.fetch(nodes[-1]["http"], path)[1])
@@ -76,7 +60,7 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
 
     # Under so low a cap, nodes write in rare bursts, and the rate is not known at all times.
     failure = r"(?s)2 racks down · 4 nodes down · \d+ blocks? degraded.*to write at"
-    page = look_until(shell, url + "#agent-0", "failure.png", failure)
+    page = look_until(shell, url + "#agent-0", failure)
     assert racks_that_are("down", page) == doomed
     assert all(slot["node"] in page.split('id="session"')[1] for slot in slots)
     assert "agent-" not in json.dumps(ask("/status.json"))
@@ -84,7 +68,7 @@ def test_the_page_shows_a_rack_failure_where_a_session_lives_and_the_recovery(sh
 
     shell.run("repair", "--cap", "0")
     shell.until(lambda: repair()["idle"])
-    page = look_until(shell, url + "#nobody", "repaired.png", ">Idle<")
+    page = look_until(shell, url + "#nobody", ">Idle<")
     assert "degraded" not in page
     assert "no such session" in page
 
@@ -112,7 +96,7 @@ def test_the_page_draws_200_racks_and_takes_no_name_for_markup(shell):
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), files) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        page = look(shell, f"http://127.0.0.1:{server.server_port}/", "fleet.png", "1500,1050")
+        page = look(shell, f"http://127.0.0.1:{server.server_port}/")
         server.shutdown()
     assert page.count("data-rack=") == 200
     assert racks_that_are("down", page) == ["rack-17", "rack-18", "rack-19"]
