@@ -73,6 +73,13 @@ def test_what_came_with_a_refused_value_does_not_keep_the_cluster_full(more):
         assert sum(block.size for block in client.open("langgraph/t").list()) < 10_000
 
 
+def fill_up(session):
+    for size in (2 << 20, 64 << 10, 1 << 10):
+        with suppress(shardkeep.Full):
+            while True:
+                session.append(bytes(size), critical=True)
+
+
 @pytest.mark.parametrize("racks", [3, 14])
 def test_a_prune_makes_room_in_a_full_cluster(racks):
     with Site(racks=racks, memory="32MiB") as site:
@@ -80,10 +87,12 @@ def test_a_prune_makes_room_in_a_full_cluster(racks):
         for size in (2 << 20, 2 << 20, 2 << 20, 10):
             assert turn(graph, "t", size) == "ok"
         ballast = site.connect().create("ballast")
-        for size in (2 << 20, 64 << 10, 1 << 10):
-            with suppress(shardkeep.Full):
-                while True:
-                    ballast.append(bytes(size), critical=True)
-        assert turn(graph, "t", 1 << 20) == "Full"
+        fill_up(ballast)
+        # Fragments are freed in the background, and room on one more node may be all that it needs.
+        if (outcome := turn(graph, "t", 1 << 20)) == "ok":
+            site.settle()
+            fill_up(ballast)
+            outcome = turn(graph, "t", 1 << 20)
+        assert outcome == "Full"
         graph_on(site).checkpointer.prune(["t"])
         until(lambda: turn(graph, "t", 100_000) == "ok")
