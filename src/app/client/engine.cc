@@ -95,7 +95,7 @@ Client::Impl::Impl(std::vector<Address> seeds, std::chrono::milliseconds timeout
       thread_([core = core_] {
         pthread_setname_np(pthread_self(), "shardkeep");
         ignore_signals_on_this_thread();
-        const std::jthread reserving = net::reserve_descriptors_aside();
+        const Pending reserving = net::reserve_descriptors_aside();
         core->loop.run();
       }) {
   post([core = core_.get(), claims = claims_in(credentials.token).value_or(Claims{})] {

@@ -3,6 +3,7 @@
 
 #include "app/client/export_format.h"
 #include "app/client/transfer_calls.h"
+#include "io/net/detached_thread.h"
 #include "shardkeep/transfer.h"
 
 namespace shardkeep {
@@ -179,9 +180,11 @@ Result<Session> import_session(const Client& client, const std::string& name,
   Result<size_t> bytes = state ? read(chunks[0].span) : state.error();
   while (state && bytes && *bytes > 0) {
     std::swap(chunks[0], chunks[1]);
-    auto written = std::async(std::launch::async, [&, chunk = chunks[1].span.first(*bytes)] {
-      return importer.write(chunk);
-    });
+    std::packaged_task<Status()> write(
+        [&, chunk = chunks[1].span.first(*bytes)] { return importer.write(chunk); });
+    auto written = write.get_future();
+    net::DetachedThread writing([&] { write(); });
+    const Pending even_if_read_throws = on_destruction([&] { writing.await_end(); });
     bytes = read(chunks[0].span);
     state = written.get();
   }

@@ -9,6 +9,7 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "io/net/detached_thread.h"
 #include "io/net/limits.h"
 
 namespace shardkeep::net {
@@ -40,12 +41,13 @@ void reserve_descriptors(const ConnectionLimits& limits) {
   close(file);
 }
 
-std::jthread reserve_descriptors_aside() {
+Pending reserve_descriptors_aside() {
   static std::atomic<pid_t> reserved_by = 0;  // A child of a fork begins with a small table.
   if (reserved_by.exchange(getpid()) == getpid()) return {};
   const size_t outgoing = limits_of_client().outgoing;
   try {
-    return std::jthread(reserve_descriptors, ConnectionLimits{.outgoing = outgoing});
+    DetachedThread thread([outgoing] { reserve_descriptors({.outgoing = outgoing}); });
+    return on_destruction([thread = std::move(thread)]() mutable { thread.await_end(); });
   } catch (const std::system_error&) {
     return {};
   }

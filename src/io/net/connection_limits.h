@@ -4,7 +4,8 @@
 #pragma once
 
 #include <cstddef>
-#include <thread>
+
+#include "base/runtime.h"
 
 namespace shardkeep::net {
 
@@ -28,8 +29,8 @@ ConnectionLimits limits_of_node();
 // nodes would meet that at the same time, when repair opens its connections.
 void reserve_descriptors(const ConnectionLimits& limits);
 // The same for a client, which would meet it when a failure makes it dial. Only the first call in a
-// process does anything. The wait falls on the thread that is returned, which inherits the caller's
-// blocked signals.
-[[nodiscard]] std::jthread reserve_descriptors_aside();
+// process does anything. The wait falls on another thread, which inherits the caller's blocked
+// signals. Destroying the result waits for that thread.
+[[nodiscard]] Pending reserve_descriptors_aside();
 
 }  // namespace shardkeep::net

@@ -9,9 +9,9 @@
 #include <deque>
 #include <map>
 #include <mutex>
-#include <optional>
-#include <thread>
+#include <system_error>
 
+#include "io/net/detached_thread.h"
 #include "io/net/resolver_use.h"
 
 namespace shardkeep::net {
@@ -36,6 +36,7 @@ Error no_thread(const std::system_error& error) {
 }
 
 Found ask_the_resolver(const std::string& host) {
+  begin_resolver_use();
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* list = nullptr;
   if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &list)) {
@@ -47,16 +48,6 @@ Found ask_the_resolver(const std::string& host) {
   }
   freeaddrinfo(list);
   return endpoints;
-}
-
-// The resolver takes a lock once more as its thread ends, so a fork must wait for that too.
-Found ask_the_system(const std::string& host) try {
-  const ResolverUse use;
-  std::optional<Found> found;
-  std::thread([&] { found = ask_the_resolver(host); }).join();
-  return *std::move(found);
-} catch (const std::system_error& error) {
-  return no_thread(error);
 }
 
 // One loop's lookups. Asio makes it at the first use, and shuts it down with the loop.
@@ -103,7 +94,8 @@ class Lookups final : public boost::asio::io_context::service {
     for (; threads_ < kMaxLookupThreads && !queue_.empty(); ++threads_, queue_.pop_front()) {
       const std::string& host = queue_.front();
       try {
-        std::thread([link = link_, host] { link->report(host, ask_the_system(host)); }).detach();
+        const DetachedThread asking(
+            [link = link_, host] { link->report(host, ask_the_resolver(host)); });
       } catch (const std::system_error& error) {
         link_->report(host, no_thread(error));
       }

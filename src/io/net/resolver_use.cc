@@ -1,54 +1,49 @@
 #include "io/net/resolver_use.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
-#include <chrono>
-#include <condition_variable>
 #include <mutex>
+#include <vector>
+
+#include "io/net/detached_thread.h"
 
 namespace shardkeep::net {
 namespace {
 
 // A call that is older than this is waiting for a name server.
-constexpr std::chrono::seconds kLongestWork{2};
+constexpr Duration kLongestWork = 2s;
 
 struct ResolverGate {
-  std::mutex entrance;  // Taken before `mutex`. A fork keeps it until the child exists.
-  std::mutex mutex;
-  std::condition_variable has_left;
-  int running = 0;
-  std::chrono::steady_clock::time_point last_start;
+  std::mutex entrance;  // A fork keeps it until the child exists.
+  std::vector<pid_t> threads;
+  Time last_start;
 };
 
 ResolverGate* gate = nullptr;  // Never freed, because lookups outlive the exit handlers.
 
 void await_running() {
   gate->entrance.lock();
-  std::unique_lock lock(gate->mutex);
-  gate->has_left.wait_until(lock, gate->last_start + kLongestWork,
-                            [] { return gate->running == 0; });
+  for (const pid_t thread : gate->threads) {
+    await_end_of_thread(thread, gate->last_start + kLongestWork);
+  }
 }
+
+void open_gate() { gate->entrance.unlock(); }
 
 // Later than OpenSSL's handlers, so a fork waits here first, and TLS goes on meanwhile.
 [[gnu::constructor(103)]] void install_handlers() {
   gate = new ResolverGate;
-  pthread_atfork(
-      await_running, [] { gate->entrance.unlock(); }, [] { new (gate) ResolverGate; });
+  pthread_atfork(await_running, open_gate, open_gate);
 }
 
 }  // namespace
 
-ResolverUse::ResolverUse() {
+void begin_resolver_use() {
   const std::lock_guard entering(gate->entrance);
-  const std::lock_guard lock(gate->mutex);
-  ++gate->running;
-  gate->last_start = std::chrono::steady_clock::now();
-}
-
-ResolverUse::~ResolverUse() {
-  const std::lock_guard lock(gate->mutex);
-  --gate->running;
-  gate->has_left.notify_all();
+  std::erase_if(gate->threads, has_thread_ended);
+  gate->threads.push_back(gettid());
+  gate->last_start = Time::clock::now();
 }
 
 }  // namespace shardkeep::net

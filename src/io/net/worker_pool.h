@@ -15,10 +15,10 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "base/runtime.h"
+#include "io/net/detached_thread.h"
 #include "io/net/poller.h"
 #include "io/net/scheduler.h"
 #include "io/net/thread_limits.h"
@@ -91,7 +91,7 @@ class WorkerPool final : public Executor {
   struct Job;
   struct Watch;
   struct Worker {
-    std::thread thread;
+    DetachedThread thread;
     std::condition_variable woken;
     bool is_asleep = false;
   };
