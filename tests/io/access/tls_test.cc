@@ -12,6 +12,7 @@
 #include "io/crypto/records.h"
 #include "io/net/limits.h"
 #include "io/net/rpc_server.h"
+#include "sim/world/world.h"
 #include "tests/io/access/folder.h"
 #include "tests/io/net/rig.h"
 
@@ -407,11 +408,15 @@ TEST_F(TlsTest, AFrozenFirstNodeHoldsUpNoOtherConnection) {
   EXPECT_THAT(statuses, testing::ElementsAre(Reply::OK));
 }
 
+// The server's clock stands still. On a real one, a stall would rightly end every handshake's wait.
 TEST_F(TlsTest, ARequestPassesTheHandshakesThatWait) {
+  sim::World world;
+  const auto server = *listen(loop.io(), world.spawn("node").runtime(), loop.scheduler(),
+                              "127.0.0.1:0", {.authenticator = &authenticator_, .tls = tls_.get()});
   EventLoop caller(client_of(ours_));
   const auto send = [&](uint32_t number) {
     Pending call =
-        caller.transport().call(at_port(secured_->port()), numbered(number), {}, [](Reply&) {});
+        caller.transport().call(at_port(server->port()), numbered(number), {}, [](Reply&) {});
     caller.io().poll();
     run_until([&] {
       caller.io().restart();
@@ -420,7 +425,7 @@ TEST_F(TlsTest, ARequestPassesTheHandshakesThatWait) {
     });
   };
   std::array<PlainSocket, 40> newcomers;
-  for (const PlainSocket& newcomer : newcomers) newcomer.connect_to(secured_->port());
+  for (const PlainSocket& newcomer : newcomers) newcomer.connect_to(server->port());
   send(1);
 
   std::vector<std::byte> hello;
