@@ -26,6 +26,7 @@ TEST_P(EtcdOutage, OfEveryMemberLetsOpenSessionsReadAndAppend) {
 TEST_P(EtcdOutage, OfTheQuorumLetsASessionWithThreeSlotsDownResume) {
   Session old = fill();
   const Names racks = cluster->first_racks("s", 3);
+  cluster->await_catching_up("etcd-2");  // The other two alone may have acknowledged the create.
   cluster->inflict(GetParam(), {"etcd-0", "etcd-1", racks[0], racks[1], racks[2]});
   Session resumed = resume();
   append(resumed, kMiB, /*critical=*/true);
