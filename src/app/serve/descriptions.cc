@@ -32,6 +32,12 @@ boost::json::object described(const View& view) {
   json["ttl_ms"] = view.options.ttl.count();
   json["evictable"] = view.options.evictable;
   json["forkable"] = view.options.forkable;
+  if (const std::optional<Recovered>& recovered = view.recovered) {
+    boost::json::object& its = json["recovered"].emplace_object();
+    its["number"] = recovered->number;
+    if (recovered->blocks) its["blocks"] = *recovered->blocks;
+    its["writes_may_be_missing"] = recovered->writes_may_be_missing;
+  }
   return json;
 }
 

@@ -16,12 +16,14 @@ struct View {
       : handle(handle),
         claim{handle.name(), handle.owner(), handle.generation()},
         length(handle.size()),
-        options(handle.options()) {}
+        options(handle.options()),
+        recovered(handle.recovered()) {}
 
   Session handle;
   Claim claim;
   uint32_t length;
   SessionOptions options;
+  std::optional<Recovered> recovered;
 };
 
 // A name may be any bytes. One that is not UTF-8 goes under KEY_encoded, as in a URL.

@@ -16,8 +16,7 @@ void take_snapshot(Request& request) {
   if (request.generation()) {
     OwnersWrite(request).run(take);
   } else {
-    View reader = as_reader(request);
-    take(reader);
+    read_through_a_reader(request, take);
   }
   request.answer(described(taken), 201);
 }

@@ -1,5 +1,7 @@
 #include "app/serve/ownership.h"
 
+#include "wire/ownership.h"
+
 namespace shardkeep::serve {
 namespace {
 
@@ -26,6 +28,18 @@ bool is_spent(const Error& error) {
   return ends_an_owner(error) || error.code == ErrorCode::kNotFound;
 }
 
+// A caller that finds its own label in a refusal goes on unasked. So after a recovery that may have
+// lost its writes, it gets no label and no generation, and has to resume.
+Refusal fenced_since(uint64_t given, const View& now) {
+  if (!now.recovered || !now.recovered->writes_may_be_missing ||
+      now.claim.generation < given + kGenerationsSkipped) {
+    return fenced_by(now.claim);
+  }
+  return Refusal({ErrorCode::kFenced,
+                  "the session has been recovered, and acknowledged writes may be missing: resume "
+                  "it, and check what it holds"});
+}
+
 // The claim settles whatever was in doubt. It keeps the label, which a reader has to find out.
 void claim_again(Request& request, const std::shared_ptr<Tenancy>& tenancy) {
   const View reader = or_refuse(new_reader(request));
@@ -36,7 +50,8 @@ void claim_again(Request& request, const std::shared_ptr<Tenancy>& tenancy) {
                                         .timeout = request.time_left()},
                                        done);
   });
-  if (owner.is(ErrorCode::kConflict)) throw fenced_by(*owner.error().claim);
+  if (owner.is(ErrorCode::kConflict))
+    throw fenced_since(tenancy->generation, or_refuse(new_reader(request)));
   tenancy->view = or_refuse(owner);
   tenancy->generation = owner->claim.generation;
   request.caller.tenancies.put({request.name(), tenancy->generation}, tenancy);
@@ -139,10 +154,27 @@ View as_reader(Request& request) {
   if (tenancy && tenancy->view) view = refreshed(request, tenancy->view->handle);
   if (!view && is_spent(view.error())) {
     view = through_a_reader(request);
-    if (!is_callers(request, *given, view->claim.generation)) throw fenced_by(view->claim);
+    if (!is_callers(request, *given, view->claim.generation)) throw fenced_since(*given, *view);
   }
   request.report_generation(or_refuse(view).claim.generation);
   return *view;
+}
+
+void read_through_a_reader(Request& request, const std::function<void(View&)>& read) {
+  for (;;) {
+    View view = as_reader(request);
+    std::optional<Refusal> not_found;
+    try {
+      return read(view);
+    } catch (const Refusal& refusal) {
+      if (refusal.error.code != ErrorCode::kNotFound || request.path.contains("snapshot")) throw;
+      not_found = refusal;
+    }
+    // If the session is still there, it was a block that was not found.
+    const Result<View> now = refreshed(request, view.handle);
+    if (now) throw *not_found;
+    if (!is_spent(now.error())) throw Refusal(now.error());
+  }
 }
 
 }  // namespace shardkeep::serve

@@ -41,4 +41,8 @@ class OwnersWrite {
 // It claims nothing. If the path names a snapshot, the handle is on that.
 View as_reader(Request& request);
 
+// Runs `read` with such a handle, and again with a new one if the session has gone meanwhile. It
+// may have been replaced, so only an opening can say that the name is not found.
+void read_through_a_reader(Request& request, const std::function<void(View&)>& read);
+
 }  // namespace shardkeep::serve

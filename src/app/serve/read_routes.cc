@@ -45,14 +45,13 @@ Result<std::vector<Block>> next_blocks(Request& request, BlockStream& stream) {
 }
 
 // An error before the first byte gets its status. A later one cuts the answer short.
-void send_stream(Request& request, bool has_frames) {
+void send_stream(Request& request, Session handle, bool has_frames) {
   const RequestTarget& query = request.target;
   const bool only_critical = query.flag("critical").value_or(false);
   StreamOptions options{.skip_lost = query.flag("skip_lost").value_or(false),
                         .timeout = request.timeout,
                         .first = query.count("first").value_or(0),
                         .end = query.count("end").value_or(kMaxBlocks)};
-  Session handle = as_reader(request).handle;
   const auto listed = blocks_of(request, handle);
   options.read_ahead_bytes =
       std::clamp(static_cast<size_t>(kStreamsShareOfMemory * request.memory.free_bytes()),
@@ -62,7 +61,10 @@ void send_stream(Request& request, bool has_frames) {
 
   BlockStream stream = handle.stream(only_critical ? Blocks::kCritical : Blocks::kAll, options);
   for (bool has_begun = false;; has_begun = true) {
-    const Result<std::vector<Block>> blocks = next_blocks(request, stream);
+    Result<std::vector<Block>> blocks = next_blocks(request, stream);
+    if (has_begun && blocks.is(ErrorCode::kNotFound)) {
+      blocks = Error{ErrorCode::kUnavailable, "it was replaced or deleted while it was being read"};
+    }
     if (!blocks && has_begun && has_frames) {
       send_text(request, line_of(Refusal(blocks.error()).json()));
     }
@@ -100,9 +102,11 @@ Result<std::string> next_change(Request& request, Session& handle) {
 
 void read_block(Request& request) {
   const uint32_t index = request.index();
-  Session handle = as_reader(request).handle;
-  const auto block = request.fiber.value_of<Block>(
-      [&](auto done) { handle.read_async(index, request.time_left(), done); });
+  Block block;
+  read_through_a_reader(request, [&](View& view) {
+    block = request.fiber.value_of<Block>(
+        [&](auto done) { view.handle.read_async(index, request.time_left(), done); });
+  });
   Memory::Share share(request.memory);
   share.grow_to(block.data.size());
   request.exchange.set_header("Shardkeep-Version", std::to_string(block.info.version));
@@ -110,12 +114,19 @@ void read_block(Request& request) {
 }
 
 void list_blocks(Request& request) {
-  const auto blocks = or_refuse(blocks_of(request, as_reader(request).handle));
+  std::vector<BlockInfo> blocks;
+  read_through_a_reader(request,
+                        [&](View& view) { blocks = or_refuse(blocks_of(request, view.handle)); });
   send_lines(request, blocks, [](const BlockInfo& block) { return described(block); });
 }
 
-void stream_blocks(Request& request) { send_stream(request, true); }
-void stream_bytes(Request& request) { send_stream(request, false); }
+void stream_blocks(Request& request) {
+  read_through_a_reader(request, [&](View& view) { send_stream(request, view.handle, true); });
+}
+
+void stream_bytes(Request& request) {
+  read_through_a_reader(request, [&](View& view) { send_stream(request, view.handle, false); });
+}
 
 // Each follower has a handle of its own, since a handle remembers what it has reported.
 void follow_session(Request& request) {

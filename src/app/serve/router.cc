@@ -98,8 +98,13 @@ void refuse_strays(const Route& route, const RequestTarget& target, const HttpEx
   }
   if (exchange.header(kIf)) check(kIf);
   if (exchange.body_left().value_or(0) > 0) check(kBody);
-  for (const char* unknown : {"If-Match", "If-None-Match", "Range", "Content-Encoding"}) {
+  for (const char* unknown :
+       {"If-Match", "If-None-Match", "Range", "Content-Range", "Content-Encoding"}) {
     if (exchange.header(unknown)) check(unknown);
+  }
+  if (const auto coding = exchange.header("Transfer-Encoding");
+      coding && !boost::iequals(*coding, "chunked")) {
+    throw invalid("the only Transfer-Encoding is chunked");
   }
 }
 

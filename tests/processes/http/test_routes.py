@@ -216,3 +216,22 @@ def test_connections_and_memory_beyond_the_limits_are_refused_until_some_are_fre
     for held in holders:
         held.close()
     until(lambda: server.append("s", mine, 0, data).outcome == 200)
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "Content-Range: bytes 5-9/10\r\nContent-Length: 5",
+        "Transfer-Encoding: identity",
+        "Transfer-Encoding: gzip, chunked",
+    ],
+)
+def test_a_body_that_is_not_the_whole_block_as_it_is_changes_nothing(server, header):
+    generation = server.create("s")
+    server.append("s", generation, 0, b"0123456789")
+    head = f"Host: localhost\r\nShardkeep-Generation: {generation}\r\n{header}"
+    body = "5\r\nhello\r\n0\r\n\r\n" if "chunked" in header else "hello"
+    caller = server.dial()
+    caller.sendall(f"PUT /v1/sessions/s/blocks/0 HTTP/1.1\r\n{head}\r\n\r\n{body}".encode())
+    assert caller.recv(999).startswith(b"HTTP/1.1 400")
+    assert server.blocks("s") == [b"0123456789"]
