@@ -16,14 +16,16 @@ def prefix_of(user: str, prefix: str) -> str:
     return f"{prefix}user-{digest[:24]}/"
 
 
-def erase(client: Client, user: str, *, prefix: str = "vllm/") -> int:
+def erase(client: Client, user: str, *, prefix: str | None = None) -> int:
     """Deletes a user's chunks, of all models and versions. Returns the number of their sessions.
 
-    `user` is that of `KvStore.begin`. A request that is still running may store more.
+    `user` is that of `KvStore.begin`. A request that is still running may store more. Without the
+    store's `prefix`, it looks under the defaults of both `KvStore` and the tier for vLLM.
     """
     if not check.text(user, "user"):
         raise Invalid("user is empty")
-    names = client.sessions(prefix_of(user, check.text(prefix, "prefix")))
+    prefixes = ("", "vllm/") if prefix is None else (check.text(prefix, "prefix"),)
+    names = [name for each in prefixes for name in client.sessions(prefix_of(user, each))]
     for name in names:
         with suppress(NotFound):  # It has just expired, or been evicted.
             client.delete(name)
