@@ -29,6 +29,13 @@ std::vector<KvCondition> registrations_unchanged(const Membership& membership,
   return conditions;
 }
 
+// If so, this gateway's conditions for entering the extent are among those of every other.
+bool knows_every_holder(const Membership& membership, const wire::Extent& extent) {
+  return std::ranges::all_of(extent.slots(), [&](const wire::Slot& slot) {
+    return was_agreed_to(slot) && membership.find(NodeId{slot.holder().node()});
+  });
+}
+
 }  // namespace
 
 void Gateway::reserve(Job& job, const wire::Extent& successor, Revision placed_after) {
@@ -78,17 +85,21 @@ void Gateway::create(Job& job) {
 
 void Gateway::enter(Job& job, Revision parent_as_of) {
   const wire::Manifest& manifest = job.request.create().manifest();
-  const auto on_outcome = [this, &job, &manifest](const Result<ManifestOutcome>& outcome) {
+  const Revision prepared_at = job.request.create().prepared_at();
+  // Another copy of a fork may go by a later state of its parent.
+  const bool speaks_for_all =
+      manifest.bases().empty() && knows_every_holder(membership_, open_extent(manifest));
+  const auto on_outcome = [=, this, &job, &manifest](const Result<ManifestOutcome>& outcome) {
     if (!outcome) return answer(job, refusal_for(outcome.error()));
     if (is_session(outcome->now, manifest.id())) {
       if (outcome->applied && tell_steward_) tell_steward_(outcome->now);
       return answer_as_created(job, outcome->now);
     }
     job.was_resent |= outcome->was_resent;
-    if (manifest.stage() == wire::Manifest::PUBLISHED) return look_for_the_holder(job);
-    explain_refusal(job, /*is_taken=*/outcome->now.manifest != nullptr);
+    const bool is_final = speaks_for_all && prepared_at <= outcome->now.as_of;
+    if (manifest.stage() == wire::Manifest::PUBLISHED) return look_for_the_holder(job, is_final);
+    explain_refusal(job, /*is_taken=*/outcome->now.manifest != nullptr, is_final);
   };
-  const Revision prepared_at = job.request.create().prepared_at();
   auto only_if = registrations_unchanged(membership_, open_extent(manifest), prepared_at);
   if (!manifest.bases().empty()) {
     std::ranges::move(Manifests::is_still_forkable(*manifest.bases().rbegin(), parent_as_of),
@@ -97,19 +108,20 @@ void Gateway::enter(Job& job, Revision parent_as_of) {
   job.step = manifests_.create(manifest, prepared_at, on_outcome, std::move(only_if));
 }
 
-void Gateway::look_for_the_holder(Job& job) {
+void Gateway::look_for_the_holder(Job& job, bool is_final) {
   const wire::Manifest& manifest = job.request.create().manifest();
-  const auto on_read = [this, &job, &manifest](const Result<NameRead>& read) {
+  const auto on_read = [=, this, &job, &manifest](const Result<NameRead>& read) {
     if (!read) return answer(job, refusal_for(read.error()));
     if (is_session(*read, manifest.id())) return answer_as_created(job, *read);
-    explain_refusal(job, /*is_taken=*/read->manifest != nullptr);
+    explain_refusal(job, /*is_taken=*/read->manifest != nullptr, is_final);
   };
   job.step = manifests_.resolve(public_name(manifest.name()), Consistency::kLogged, on_read);
 }
 
 // Unless a session of that name may have been deleted meanwhile, no copy of this request has
-// succeeded. If another has the name, none will, because its deletion makes later copies fail.
-void Gateway::explain_refusal(Job& job, bool is_taken) {
+// succeeded. If another has the name, none will, because its deletion makes later copies fail. Nor
+// will any if `is_final`, since the only other cause is that a node has registered again.
+void Gateway::explain_refusal(Job& job, bool is_taken, bool is_final) {
   const wire::Create& create = job.request.create();
   Reply conflict = reply_of(Reply::CONFLICT);
   conflict.set_was_resent(job.was_resent);
@@ -119,7 +131,9 @@ void Gateway::explain_refusal(Job& job, bool is_taken) {
       return answer(job, deleted ? reply_of(Reply::EXISTS) : refusal_for(deleted.error()));
     if (!create.manifest().bases().empty() && ++job.forks_tried < kMaxForkTries)
       return find_parent(job, Consistency::kLogged);
-    answer(job, conflict);
+    Reply reply = conflict;
+    reply.set_has_had_no_effect(is_final && deleted);
+    answer(job, reply);
   };
   job.step = manifests_.deleted_since(create.manifest(), create.prepared_at(), on_deleted);
 }
