@@ -55,6 +55,20 @@ TEST(TakingSnapshots, ADeposedOwnerTakesAndDropsNone) {
   EXPECT_THAT(s.snapshots(), ElementsAre(first));
 }
 
+TEST(TakingSnapshots, AnOwnerThatIsDeposedDuringItsCallDropsNoneOfItsSuccessors) {
+  Family s;
+  ScriptedSession old = s.parent({"a"});
+  GatePtr late = s.hold(takes() & from(s.client("parent").host()));
+  const Future<Snapshot> stale = old.snapshot({.keep_last = 1});
+  ASSERT_TRUE(s.until_held(late));
+  ScriptedSession next = *s.resume("next");
+  const Snapshot first = *next.snapshot();
+  const Snapshot second = *next.snapshot();
+  late.reset();
+  EXPECT_THAT(stale.outcome(), testing::AnyOf("fenced", "in_doubt"));
+  EXPECT_THAT(s.snapshots(), ElementsAre(first, second));
+}
+
 TEST(TakingSnapshots, OneThatComesAfterTheHorizonHasPassedItsMarkTakesALaterOne) {
   Family s;
   ScriptedSession parent = s.parent({"old"});

@@ -93,6 +93,14 @@ class SnapshotTaker::Take : public Operation {
     if (!context_.may_write) return after({}, [this] { end(read_only_token_error()); });
     snapshot().set_id(context_.runtime.random.id<uint64_t>() & INT64_MAX);
     request_.mutable_take_snapshot()->set_snapshots_taken(taken());
+    if (request_.take_snapshot().keep_last() == 0) return send();
+    // The request does nothing if the count has changed. So by confirming its ownership after it
+    // has read the count, an owner can drop no snapshot that was taken under its successor.
+    step_ = taker_.reader_.confirm(
+        [this](const Status& confirmed) { confirmed ? send() : end(confirmed.error()); });
+  }
+
+  void send() {
     doubt_.raise("the snapshot may have been taken, so list the session's snapshots");
     step_ = context_.catalog_client.ask(request_, std::bind_front(&Take::on_reply, this));
   }
