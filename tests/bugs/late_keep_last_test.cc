@@ -15,7 +15,7 @@ std::string fork_of_what_the_successor_found(std::optional<uint32_t> keep_last) 
   EXPECT_TRUE(s.resume("next").ok());
   const Snapshot found = s.snapshots().back();
   late.reset();
-  stale.wait();
+  EXPECT_THAT(stale.outcome(), testing::AnyOf("ok", "fenced", "in_doubt"));
   return s.fork(found, "child").outcome();
 }
 

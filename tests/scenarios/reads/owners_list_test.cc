@@ -67,7 +67,7 @@ TEST_F(OwnersList, NorForAWriteThatWasAbandonedAsItEnded) {
 TEST_F(OwnersList, NorForOneThatWasAbandonedBeforeMoreWritesThanAreRemembered) {
   const uint64_t call = a.handle().next_call();
   ASSERT_TRUE(a.write(1, "new").ok());
-  for (size_t i = 0; i < kRunsOfWritesRemembered; ++i) ASSERT_TRUE(a.write(2, "new").ok());
+  for (size_t i = 0; i <= kRunsOfWritesRemembered; ++i) ASSERT_TRUE(a.write(2, "new").ok());
   cancel_the_last_call();
   EXPECT_THAT(has_versions(), ElementsAre(true, true, false));
   a.handle().cancel({call, call + 1});
