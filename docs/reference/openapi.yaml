@@ -357,6 +357,14 @@ components:
         ttl_ms: {type: integer}
         evictable: {type: boolean}
         forkable: {type: boolean}
+        recovered:
+          description: The session has been recovered after the loss of its end.
+          required: [number, writes_may_be_missing]
+          properties:
+            number: {type: integer}
+            blocks: {$ref: "#/components/schemas/Count"}
+            writes_may_be_missing: {type: boolean}
+          additionalProperties: false
         indexes: {type: array, items: {$ref: "#/components/schemas/Count"}}
       unevaluatedProperties: false
     Block:
@@ -381,7 +389,7 @@ components:
       properties: {method: {type: string}, path: {type: string}, takes: {type: array, items: {type: string}}}
       additionalProperties: false
     Error:
-      description: If the session has another generation, this names that and its owner.
+      description: If the session has another generation, this names that and its owner, unless a recovery may have lost the caller's writes.
       $ref: "#/components/schemas/Claim"
       required: [error, message]
       properties:

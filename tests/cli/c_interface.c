@@ -218,6 +218,7 @@ static void check_slow_call(const shardkeep_slow_call* call, void* reports) {
 static void a_slow_call_is_reported(void) {
   int reports = 0;
   const shardkeep_client_options options = {.seeds = silent_seed,
+                                            .cluster = "0123456789abcdef",
                                             .timeout_ms = 300,
                                             .on_slow_call = check_slow_call,
                                             .slow_call_context = &reports,
