@@ -11,13 +11,17 @@ CompletionQueue::~CompletionQueue() {
   cancel_range(0, UINT64_MAX);
   std::unique_lock lock(mutex_);
   has_ended_.wait(lock, [this] { return running_.empty(); });
+  for (const auto& [completion, entry] : ended_) {
+    if (entry.series) entry.series->leave(entry.place, false);
+  }
   close(descriptor);
 }
 
 CompletionQueue::Ticket CompletionQueue::begin(uint64_t tag,
                                                std::shared_ptr<QueuedWrites::Series> series) {
   const std::scoped_lock lock(mutex_);
-  return running_.emplace(Ticket(tag, ++calls_made_), Entry{std::move(series)}).first->first;
+  const uint64_t place = series ? series->enter() : 0;
+  return running_.emplace(Ticket(tag, ++calls_made_), Entry{std::move(series), place}).first->first;
 }
 
 void CompletionQueue::attach(Ticket ticket, Call call) {
@@ -52,7 +56,7 @@ size_t CompletionQueue::take(std::span<shardkeep_completion> into) {
   for (shardkeep_completion& taken : into.first(count)) {
     const auto& [completion, entry] = ended_.front();
     taken = completion;
-    if (entry.series && taken.outcome.code != SHARDKEEP_OK) entry.series->is_over = true;
+    if (entry.series) entry.series->leave(entry.place, taken.outcome.code != SHARDKEEP_OK);
     ended_.pop_front();
   }
   eventfd_t cleared = 0;

@@ -37,6 +37,7 @@ class CompletionQueue {
  private:
   struct Entry {
     std::shared_ptr<QueuedWrites::Series> series;
+    uint64_t place = 0;  // In the series.
     Call call = {};
   };
 

@@ -54,6 +54,27 @@ static void leave_no_hole(shardkeep_session* owner) {
   }
 }
 
+// A second queue lets the later failure be taken first, as a cancellation or a refusal can in one.
+static void pass_no_untaken_failure(shardkeep_session* owner) {
+  char name[300] = {0};
+  const shardkeep_write_options options = {.name = memset(name, 'n', sizeof name - 1)};
+  shardkeep_queue *const usual = queue, *other;
+  assert(shardkeep_queue_open(&other, NULL) == SHARDKEEP_OK);
+  queue = other;
+  assert(shardkeep_start_append(queue, 1, owner, "x", 1, &options, NULL) && is_ready(-1));
+  queue = usual;
+  for (int tries = 0; tries < 2; ++tries)
+    assert(awaited(shardkeep_start_append(queue, 0, owner, "y", 1, 0, 0)) == SHARDKEEP_UNAVAILABLE);
+
+  // Once the earlier failure has been taken, its repeat need not wait for the later ones.
+  assert(shardkeep_start_append(queue, 2, owner, "y", 1, NULL, NULL));
+  shardkeep_completion first;
+  assert(shardkeep_queue_take(other, &first, 1) == 1 && first.outcome.code == SHARDKEEP_INVALID);
+  assert(shardkeep_start_commit(queue, 3, owner, 0, NULL, 0, NULL, 0));
+  assert(end_of(2) == SHARDKEEP_UNAVAILABLE && end_of(3) == SHARDKEEP_OK);
+  shardkeep_queue_close(other);
+}
+
 static void follow_and_cancel(shardkeep_session* reader) {
   shardkeep_changes changes;
   shardkeep_start_await_changes(queue, 1, reader, 60000, NULL, NULL, &changes);
@@ -77,6 +98,7 @@ int main(void) {
   assert(!awaited(shardkeep_start_create(queue, 0, client, "s", "me", &options, &owner)));
   assert(!awaited(shardkeep_start_open(queue, 0, client, "s", false, &reader)));
   leave_no_hole(owner);
+  pass_no_untaken_failure(owner);
   write_and_read(owner);
   follow_and_cancel(reader);
 
