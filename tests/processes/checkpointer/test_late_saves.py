@@ -6,10 +6,11 @@ import time
 from contextlib import closing, suppress
 
 import pytest
-from graph_parts import asking, chain, new_thread
+from graph_parts import State, asking, chain, new_thread
+from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
 from shardkeep import Fenced, LocalCluster
-from shardkeep.langgraph import ShardkeepSaver, ask, reply
+from shardkeep.langgraph import ShardkeepSaver, _overlaps, ask, reply
 
 EVERY_SAVER = pytest.mark.parametrize(
     "new_saver", ["shardkeep", "postgres", "sqlite", "memory"], indirect=True
@@ -17,9 +18,14 @@ EVERY_SAVER = pytest.mark.parametrize(
 
 
 @pytest.fixture
-def client():
+def cluster():
     with LocalCluster(racks=9, memory="64MiB") as cluster:
-        yield cluster.connect(timeout=60)
+        yield cluster
+
+
+@pytest.fixture
+def client(cluster):
+    return cluster.connect(timeout=60)
 
 
 def answers(client, nodes, late):
@@ -52,6 +58,54 @@ def test_the_next_run_waits_for_a_task_that_has_got_its_answer(client):
 def test_the_next_run_waits_for_a_later_tasks_question(client):
     nodes = {"first": asking("a"), "then": asking(*"bcd")}
     assert answers(client, nodes, late="[bc]") == ["a=A", "b=B", "c=C", "d=D"]
+
+
+@pytest.mark.parametrize("durability", ["exit", "sync", "async"])
+@pytest.mark.parametrize("given", [Command(resume="yes"), {"log": []}], ids=["answer", "new_input"])
+def test_no_run_waits_for_a_task_that_the_last_has_passed(cluster, monkeypatch, given, durability):
+    """LangGraph may store nothing of that task, so such a wait would last for its whole limit."""
+    monkeypatch.setattr(_overlaps, "_SHORT_WAIT_S", 3600)
+    kept = []  # A run is waited for only while its config is alive.
+
+    def node(_, config):
+        kept.append(config)
+        interrupt("go on?")
+
+    def chat():
+        for turn in [{"log": []}, given, given]:
+            graph.invoke(turn, thread, durability=durability)
+
+    saver = ShardkeepSaver(cluster.connect(timeout=3600))
+    graph, thread = chain(a=node, b=node, c=node).compile(saver), new_thread()
+    chatting = threading.Thread(target=chat, daemon=True)
+    chatting.start()
+    chatting.join(120)
+    assert not chatting.is_alive() and len(kept) == (3 if given == {"log": []} else 5)
+
+
+@pytest.mark.known_bug("W1570", "AssertionError")
+def test_the_next_run_waits_for_a_question_that_is_queued_behind_tools(client):
+    """With `max_concurrency`, LangGraph's saves wait for a thread of the pool that runs the nodes."""
+    taken = set()
+
+    def node(_):
+        time.sleep(0.1)
+        for question in "ab":
+            taken.add((question, interrupt(question)))
+
+    builder = StateGraph(State).add_node("ask", node).add_edge(START, "ask")
+    for i in range(3):
+        builder.add_node(f"tool{i}", lambda _: time.sleep(0.5)).add_edge(START, f"tool{i}")
+    graph, thread = builder.compile(ShardkeepSaver(client)), new_thread() | {"max_concurrency": 2}
+    given, streams = {"log": []}, []
+    while given and len(streams) < 4:
+        streams.append(graph.stream(given, thread))
+        shown = (it["__interrupt__"][0].value for it in streams[-1] if "__interrupt__" in it)
+        given = next((Command(resume=question.upper()) for question in shown), None)
+    for stream in streams:
+        with suppress(Fenced), closing(stream):
+            list(stream)
+    assert taken == {("a", "A"), ("b", "B")}
 
 
 def taken_before_any_question_is_stored(saver, asker, answer_to):
