@@ -41,6 +41,22 @@ def test_a_mistake_is_named_and_fences_nobody(shell):
     assert shell.run("ls") == b"job\nplain\n" and shell.run("get", "job") == b"data"
 
 
+def test_a_rewind_beyond_a_commits_limits_fences_nobody(shell):
+    shell.up_small()
+    shell.run("put", "job", "-", "--forkable", stdin=b"x")
+    few = int(shell.run("snapshot", "job"))
+    shell.run("put", "job", "-", "--block-size", 1, stdin=bytes(16_384))
+    most = int(shell.run("snapshot", "job"))
+    shell.run("put", "job", "-", stdin=b"y")
+    too_many = int(shell.run("snapshot", "job"))
+    shell.run("rewind", "job", few)
+    shell.run("put", "job", "-", "--owner", "host-1", stdin=b"z")
+    assert "fork it instead" in shell.run("rewind", "job", too_many, code=INVALID)
+    assert shell.run("ls", "-l").endswith(b"=host-1\n")
+    shell.run("rewind", "job", most)
+    assert shell.run("get", "job") == b"x" + bytes(16_384)
+
+
 def test_put_and_fork_give_a_label(shell):
     shell.up_small()
     shell.run("put", "job", "-", "--forkable", "--owner", "host-1", stdin=b"data")

@@ -8,6 +8,7 @@
 #include "app/cli/escaped.h"
 #include "app/cli/sessions.h"
 #include "app/daemon/fatal_error.h"
+#include "core/session/write/change.h"
 #include "io/monitor/json_text.h"
 
 namespace shardkeep::cli {
@@ -28,14 +29,15 @@ struct ForkFlags {
 };
 
 // It only looks, so that a command which cannot be done as asked fences nobody.
-void check_forkable(Client& client, const std::string& name) {
-  if (or_throw(client.open(name)).options().forkable) return;
+Session open_forkable(Client& client, const std::string& name) {
+  Session seen = or_throw(client.open(name));
+  if (seen.options().forkable) return seen;
   throw FatalError(ErrorCode::kInvalid, "the session was not created with --forkable");
 }
 
 void run_snapshot(const ForkFlags& flags) {
   Client client = flags.connect();
-  if (flags.taking.keep_last) check_forkable(client, flags.session);
+  if (flags.taking.keep_last) open_forkable(client, flags.session);
   Session session =
       or_throw(flags.taking.keep_last ? client.resume(flags.session) : client.open(flags.session));
   fmt::print("{}\n", or_throw(noting_a_recovery(session).snapshot(flags.taking)).id);
@@ -61,10 +63,30 @@ void run_fork(const ForkFlags& flags) {
   or_throw(flags.connect().fork(flags.given(), flags.child, options));
 }
 
+// It counts no more than the rewind will, which still decides: the owner may write on, and blocks
+// whose headers are lost cannot be listed.
+void check_rewind_fits(const Session& session, const Session& snapshot) {
+  const Result<std::vector<BlockInfo>> ours = session.list();
+  const Result<std::vector<BlockInfo>> theirs = snapshot.list();
+  if (!ours || !theirs) return;
+  size_t changes = theirs->size() < ours->size() ? 1 : 0;
+  size_t bytes = 0;
+  for (const BlockInfo& block : *theirs) {
+    if (block.index < ours->size() && (*ours)[block.index].version == block.version) continue;
+    ++changes;
+    bytes += block.size;
+  }
+  if (const Status fits = check_commit_limits(changes, bytes); !fits) {
+    throw FatalError(
+        ErrorCode::kInvalid,
+        "too much has changed since the snapshot, so fork it instead: " + fits.error().message);
+  }
+}
+
 void run_rewind(const ForkFlags& flags) {
   Client client = flags.connect();
-  check_forkable(client, flags.session);
-  or_throw(client.open_snapshot(flags.given()));
+  const Session seen = open_forkable(client, flags.session);
+  check_rewind_fits(seen, or_throw(client.open_snapshot(flags.given())));
   or_throw(or_throw(client.resume(flags.session)).rewind(flags.given()));
 }
 
