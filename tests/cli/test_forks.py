@@ -57,6 +57,14 @@ def test_a_rewind_beyond_a_commits_limits_fences_nobody(shell):
     assert shell.run("get", "job") == b"x" + bytes(16_384)
 
 
+def test_usage_takes_no_prefix_for_a_part_of_a_stored_name(shell):
+    """A forkable session is stored under its name and "~id~...", which a token's prefix could match."""
+    shell.up_small()
+    shell.run("put", "job", "-", "--forkable", stdin=b"data")
+    assert b"job" in shell.run("du", "--sessions", "--prefix", "job")
+    assert b"job" not in shell.run("du", "--sessions", "--prefix", "job~")
+
+
 def test_put_and_fork_give_a_label(shell):
     shell.up_small()
     shell.run("put", "job", "-", "--forkable", "--owner", "host-1", stdin=b"data")

@@ -4,6 +4,7 @@
 
 #include "core/server/tuning.h"
 #include "core/store/charge.h"
+#include "wire/draft.h"
 #include "wire/extent.h"
 #include "wire/reply.h"
 
@@ -61,6 +62,8 @@ class UsageService::Count : public Operation {
         return go_on();
       }
       holdings += keys.size();
+      // A prefix may reach into the id that a draft's stored name ends with.
+      if (!public_name(session).starts_with(asked_.prefix())) continue;
       wire::UsagePage::Entry& entry = entries_[asked_.by_session() ? session : tenant_of(session)];
       for (const HoldingKey key : keys)
         entry.set_bytes(entry.bytes() + charge_for(*store.find(key)));
