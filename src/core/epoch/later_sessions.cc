@@ -12,8 +12,7 @@ using wire::ListHoldings;
 class Search : public Operation {
  public:
   Search(Context& context, uint64_t epoch, Duration patience, bool gives_them_up,
-         std::function<bool(const wire::StoredHolding&)> is_in_etcd,
-         std::function<void(LaterSessions)> done)
+         IsInEtcd is_in_etcd, std::function<void(LaterSessions)> done)
       : context_(context),
         epoch_(epoch),
         patience_(patience),
@@ -27,7 +26,9 @@ class Search : public Operation {
   void ask_all(ListHoldings::Scope scope) {
     const auto note = [this](const wire::Holdings::Entry& entry) {
       const wire::StoredHolding& held = entry.state();
-      if (is_in_etcd_(held)) return;
+      const std::optional<bool> is_in_etcd = is_in_etcd_(held);
+      may_be_more_ |= !is_in_etcd;
+      if (is_in_etcd.value_or(true)) return;
       found_.names.emplace(public_name(held.session()));
       uint32_t& highest_k = spared_[held.session()][SessionId{held.session_id()}];
       highest_k = std::max(highest_k, entry.highest_k());
@@ -42,7 +43,9 @@ class Search : public Operation {
     found_.may_lack_parts = found_.names;
     found_.has_ended_sparing = scope == ListHoldings::END_SPARING && !found_.error;
     if (scope != ListHoldings::SPARED || found_.error) return finish(done_, std::move(found_));
-    if (gives_them_up_ || found_.names.empty()) return ask_all(ListHoldings::END_SPARING);
+    if (gives_them_up_ || (found_.names.empty() && !may_be_more_))
+      return ask_all(ListHoldings::END_SPARING);
+    if (found_.names.empty()) return finish(done_, std::move(found_));
     // A member that spares nothing may free its slots at any moment.
     census_->do_all_spare() ? check() : finish(done_, std::move(found_));
   }
@@ -60,9 +63,10 @@ class Search : public Operation {
   const uint64_t epoch_;
   const Duration patience_;
   const bool gives_them_up_;
-  const std::function<bool(const wire::StoredHolding&)> is_in_etcd_;
+  const IsInEtcd is_in_etcd_;
   std::function<void(LaterSessions)> done_;
   LaterSessions found_;
+  bool may_be_more_ = false;
   SparedSessions spared_;
   std::optional<Census> census_;
   Pending checking_;
@@ -71,8 +75,7 @@ class Search : public Operation {
 }  // namespace
 
 Pending find_later_sessions(Context& context, uint64_t epoch, Duration patience, bool gives_them_up,
-                            std::function<bool(const wire::StoredHolding&)> is_in_etcd,
-                            std::function<void(LaterSessions)> done) {
+                            IsInEtcd is_in_etcd, std::function<void(LaterSessions)> done) {
   return std::make_unique<Search>(context, epoch, patience, gives_them_up, std::move(is_in_etcd),
                                   std::move(done));
 }

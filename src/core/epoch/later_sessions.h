@@ -1,5 +1,5 @@
 // Lists the sessions that the members spare because etcd lacks them (holder/sparing.h). The sparing
-// is then ended if there are none, or if the operator gives them up.
+// is then ended if there is known to be none, or if the operator gives them up.
 #pragma once
 
 #include <set>
@@ -15,9 +15,11 @@ struct LaterSessions {
   bool has_ended_sparing = false;
 };
 
-[[nodiscard]] Pending find_later_sessions(
-    Context& context, uint64_t epoch, Duration patience, bool gives_them_up,
-    std::function<bool(const wire::StoredHolding&)> is_in_etcd,
-    std::function<void(LaterSessions)> done);
+// Gives nothing if the manifest under that name has not been read, so that it may be another's.
+using IsInEtcd = std::function<std::optional<bool>(const wire::StoredHolding&)>;
+
+[[nodiscard]] Pending find_later_sessions(Context& context, uint64_t epoch, Duration patience,
+                                          bool gives_them_up, IsInEtcd is_in_etcd,
+                                          std::function<void(LaterSessions)> done);
 
 }  // namespace shardkeep::epoch

@@ -192,10 +192,12 @@ class Procedure : public Operation {
   }
 
   void look_for_later_sessions() {
-    const auto is_in_etcd = [this](const wire::StoredHolding& held) {
+    const auto is_in_etcd = [this](const wire::StoredHolding& held) -> std::optional<bool> {
       const auto known = ids_.find(held.session());
       if (known != ids_.end()) return known->second == held.session_id();
-      return result_.left.contains(held.session()) || result_.unreadable.contains(held.session());
+      if (result_.left.contains(held.session()) || result_.unreadable.contains(held.session()))
+        return std::nullopt;
+      return false;
     };
     step_ =
         find_later_sessions(context_, result_.epoch, options_.patience,

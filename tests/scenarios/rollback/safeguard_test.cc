@@ -261,6 +261,23 @@ TEST_F(Safeguard, SparesNoSessionOfTheSnapshotThatIsDeletedAfterwards) {
   EXPECT_EQ(records(), spared);
 }
 
+TEST_F(Safeguard, SparesALaterSessionUnderANameThatTheCommandCouldNotRead) {
+  append(create(kName), 1);
+  back_up();
+  ASSERT_TRUE(ScriptedSession::remove(s.client("a"), kName).ok());
+  s.wait(1min);
+  append(create(kName), 1);
+  roll_back();
+  GatePtr reads = s.hold(requests(Request::kRetrace));
+  ASSERT_THAT((*accept_rollback(s, {.patience = 5s})).left, testing::SizeIs(1));
+  reads->drop();
+  reads.reset();
+  EXPECT_THAT((*accept_rollback(s)).later, ElementsAre(kName));
+  s.wait(1min);
+  EXPECT_EQ(s.nodes()[0].server().store().sessions().count(kName), 1);
+  expect_that_nothing_is_freed();
+}
+
 TEST_F(Safeguard, SparesADraftOfTheSnapshotThatWasPublishedSince) {
   ScriptedSession draft = create(kName, {.draft = true});
   append(draft, 1);
