@@ -121,6 +121,14 @@ std::vector<std::string> ManifestCache::sessions_with_cold_votes() const {
   return sessions_whose_manifest(shelf_.has_in_its_open_extent(is_cold));
 }
 
+std::vector<std::string> ManifestCache::sessions_with_lost_votes() const {
+  const auto is_lost = [this](NodeId node, uint64_t incarnation) {
+    const KnownMember* known = membership_.find(node);
+    return !known || !has_votes_of(known->member(), incarnation);
+  };
+  return sessions_whose_manifest(shelf_.has_in_its_open_extent(is_lost));
+}
+
 std::vector<std::string> ManifestCache::sessions_whose_manifest(
     const ManifestShelf::ItemTest& passes) const {
   std::vector<std::string> sessions;

@@ -30,12 +30,14 @@ class ManifestCache {
   std::shared_ptr<const wire::Manifest> glance_at(const std::string& session) const;
   bool has_read(const std::string& session) const { return known_.contains(session); }
   size_t size() const { return known_.size(); }
-  // Unlike `find`, these three are cheap enough to be asked of every session.
+  // Unlike `find`, these four are cheap enough to be asked of every session.
   std::vector<ExtentSize> extents_of(const std::string& session) const;
   // Those whose log has a slot on any of these nodes.
   std::vector<std::string> sessions_naming(const std::set<NodeId>& nodes) const;
   // Those whose open extent has any, by the member list (R18).
   std::vector<std::string> sessions_with_cold_votes() const;
+  // Those whose open extent names a node that is no member, or no longer has that vote.
+  std::vector<std::string> sessions_with_lost_votes() const;
   // Whether it has yet to read many manifests for the first time, as after a start.
   bool is_catching_up() const { return is_catching_up_; }
   // How many open extents have a slot on this node, and the most slots that any has had.

@@ -88,20 +88,24 @@ TEST_F(Evidence, LargePacketsWithinARackProveNothingOfItsUplink) {
   EXPECT_TRUE(may_stop(rack->name));
 }
 
-// A salvage can still read the sealed extent.
+// A salvage can still read the sealed extent. The remains of the open one hold up the stop longer.
 TEST_F(Evidence, TheRepairOfASessionThatHasLostItsMajorityHoldsUpAStopUntilItIsDone) {
+  const auto is_repaired = [&](const std::string& name) {
+    const wire::Safety safety = ask_to_stop(name);
+    return safety.view() != 0 && repair::is_whole(safety) && safety.nodes_with_remains() > 0;
+  };
   start({.racks = 14, .limits = {.extent_records = 2}});
   leave("s", 0, 3);
   run_for(5s);
   const std::vector<Node*> old = holders_of(cluster(), manifest("s").extents(0));
   for (int slot = 7; slot < 14; ++slot) restart_without_witness(*old[slot]);
-  ASSERT_TRUE(within(2min, [&] { return status().lost_blocks() > 0 && may_stop(""); }));
+  ASSERT_TRUE(within(2min, [&] { return status().lost_blocks() > 0 && is_repaired(""); }));
   GatePtr rebuilds = cluster().network().hold(requests(wire::Request::kRebuild));
   power_cycle({old[0]});
   ASSERT_TRUE(within(1min, [&] { return !rebuilds->held().empty(); }));
   EXPECT_THAT(refusal_to_stop(old[1]->name()), HasSubstr("s: it is being repaired"));
   rebuilds.reset();
-  EXPECT_TRUE(within(1min, [&] { return may_stop(old[1]->name()); }));
+  EXPECT_TRUE(within(1min, [&] { return is_repaired(old[1]->name()); }));
   EXPECT_EQ(copies("s")[0], kBulkCopies);
 }
 

@@ -1,45 +1,8 @@
 // When it is safe to stop a node, and when one that has started reports that the next may stop.
-#include "core/repair/steward/safety.h"
-#include "tests/core/repair/rig.h"
+#include "tests/core/repair/readiness.h"
 
 namespace shardkeep::sim {
 namespace {
-
-class Readiness : public RepairTest {
- protected:
-  void leave_many() {
-    for (int i = 0; i < 30; ++i) leave("s" + std::to_string(i), 1, 2);
-  }
-  void expect_all_intact() {
-    for (const auto& [session, texts] : written_) expect_intact(session);
-  }
-  static void reboot(Node& node) {
-    node.power_off();
-    node.power_on();
-  }
-  bool gets_ready(Node& node, Duration limit = 1min) {
-    return cluster().world().run_until([&] { return node.is_caught_up(); }, limit);
-  }
-  void pause_repair(bool paused) {
-    ASSERT_EQ(steer([=](wire::Steer& s) { s.set_paused(paused); }).status(), wire::Reply::OK);
-    run_for(2s);
-  }
-  wire::Safety ask_to_stop(const std::string& name) {
-    wire::Request request;
-    request.mutable_ok_to_stop()->set_name(name);
-    const auto is_ready = [](Node& node) { return node.is_answering() && node.server().ready(); };
-    const wire::Reply reply = ask(*std::ranges::find_if(cluster().nodes(), is_ready), request);
-    EXPECT_TRUE(reply.has_safety()) << reply.detail();
-    return reply.safety();
-  }
-  bool may_stop(const std::string& name) { return repair::is_safe(ask_to_stop(name)); }
-  std::string refusal_to_stop(const std::string& name) {
-    return repair::why_not_safe(ask_to_stop(name), /*with_names=*/true);
-  }
-  Node& a_node_without(const std::string& session) {
-    return *std::ranges::find_if(cluster().nodes(), [&](Node& n) { return !names(session, n); });
-  }
-};
 
 TEST_F(Readiness, RebootingEveryNodeAsSoonAsTheLastIsReadyLosesNothing) {
   start({.racks = 15, .nodes_per_rack = 3});
@@ -104,21 +67,6 @@ TEST_F(Readiness, NothingMayStopWhileARepairThatHadNoRacksIsCatchingUp) {
       [one = slow->held().front()](const Packet& packet) { return &packet == one.get(); });
   for (int i = 0; i < 10; ++i, run_for(100ms)) slow->break_off();
   EXPECT_FALSE(within(2s, [&] { return may_stop(""); }));
-}
-
-TEST_F(Readiness, ASessionWithoutAMajorityHoldsNothingUpOnceItsDeadNodesAreForgotten) {
-  start({.racks = 24});
-  leave("s", 1, 0);
-  std::vector<Node*> dead = holders("s");
-  dead.resize(8);
-  for (Node* node : dead) node->power_off();
-  run_for(1min);
-  EXPECT_FALSE(may_stop(""));
-  for (const Node* node : dead) {
-    ASSERT_EQ(steer([&](wire::Steer& s) { s.set_forget(node->name()); }).status(), wire::Reply::OK);
-  }
-  EXPECT_TRUE(within(2min, [&] { return may_stop(""); }));
-  EXPECT_GT(status().lost_blocks(), 0) << "`status` must not call it readable";
 }
 
 TEST_F(Readiness, WaitsWhileRepairIsPausedEvenIfTheNodeRestartsMeanwhile) {
@@ -372,24 +320,6 @@ TEST_F(Readiness, AFormerStewardObjectsUntilTheNextHasHeardOfTheHandover) {
   EXPECT_FALSE(may_stop(""));
 }
 
-TEST_F(Readiness, AFormerStewardDoesNotObjectForALostSessionWhoseNextStewardHoldsNothing) {
-  start({.racks = 14});
-  leave("s", 1, 1);
-  run_for(10s);
-  Node& first = steward("s");
-  for (Node& node : cluster().nodes()) node.crash();
-  first.power_off();
-  for (Node& node : cluster().nodes()) {
-    node.lose_witness();
-    if (&node != &first) node.start();
-  }
-  run_for(30s);
-  ASSERT_NE(&steward("s"), &first);
-  first.power_on();
-  EXPECT_TRUE(gets_ready(first)) << first.server().waiting_for();
-  EXPECT_TRUE(within(1min, [&] { return status().lost_blocks() > 0; }));
-}
-
 TEST_F(Readiness, AStewardThatHasRestartedVouchesForNothingBeforeItHasLooked) {
   start();
   leave("s", 0, 1);
@@ -444,29 +374,6 @@ TEST_F(Readiness, ASessionThatCannotBeReachedForbidsAStopUntilItsNodesReturn) {
   EXPECT_THAT(refusal_to_stop(old.back()->name()), testing::HasSubstr("bring them back"));
   for (size_t i = 0; i < 8; ++i) old[i]->start();
   EXPECT_TRUE(within(3min, [&] { return may_stop(old.back()->name()); }));
-}
-
-TEST_F(Readiness, DoesNotWaitForSessionsThatAreLostNorForNodesThatAreDown) {
-  start();
-  leave_many();
-  cluster().nodes().back().power_off();
-  // With fewer, an extent could keep a bare majority that includes the node that is down.
-  for (size_t i = 0; i < 13; ++i) reboot(cluster().nodes()[i]);
-  for (size_t i = 0; i < 13; ++i) EXPECT_TRUE(gets_ready(cluster().nodes()[i], 3min));
-}
-
-TEST_F(Readiness, WaitsForANodeThatIsDownOnlyIfItCouldCompleteAMajorityAndUntilItIsForgotten) {
-  start();
-  leave("s", 1, 2);
-  const std::vector<Node*> old = holders("s");
-  old.back()->power_off();
-  const size_t minority = (old.size() - 1) / 2;
-  for (size_t i = 0; i < minority; ++i) reboot(*old[i]);
-  EXPECT_FALSE(gets_ready(*old[0], 3min));
-  EXPECT_THAT(old[0]->server().waiting_for(), testing::HasSubstr("bring them back"));
-  ASSERT_EQ(steer([&](wire::Steer& s) { s.set_forget(old.back()->name()); }).status(),
-            wire::Reply::OK);
-  for (size_t i = 0; i < minority; ++i) EXPECT_TRUE(gets_ready(*old[i], 3min));
 }
 
 TEST_F(Readiness, AfterAPowerCutOfEverythingEachNodeServesAtOnceAndAllGetReady) {

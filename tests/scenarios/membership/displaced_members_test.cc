@@ -40,11 +40,24 @@ class DisplacedMembers : public testing::Test {
     return ask(s.client("operator"), *early[0], request).members().entries_size();
   }
 
-  bool may_stop() {
+  wire::Reply ask_to_stop() {
     Request request;
     request.mutable_ok_to_stop()->set_name(early[0]->rack());
-    const wire::Reply reply = ask(s.client("operator"), *early[0], request);
+    return ask(s.client("operator"), *early[0], request);
+  }
+
+  bool may_stop() {
+    const wire::Reply reply = ask_to_stop();
     return reply.has_safety() && repair::is_safe(reply.safety());
+  }
+
+  // Without the late ones the session has no majority, so only the operator can end the refusal.
+  void expect_that_only_its_remains_count() {
+    EXPECT_TRUE(repair::is_whole(ask_to_stop().safety()));
+    EXPECT_FALSE(may_stop());
+    ASSERT_TRUE(ScriptedSession::remove(s.client("operator"), kName).ok());
+    s.wait(10s);
+    EXPECT_TRUE(may_stop());
   }
 
   void forget(const std::vector<Node*>& nodes) {
@@ -133,7 +146,7 @@ TEST_F(DisplacedMembers, AreNotAwaitedOnceTheyAreForgotten) {
   start(early);
   forget(late);
   EXPECT_EQ(members(), 7);
-  EXPECT_TRUE(may_stop());
+  expect_that_only_its_remains_count();
 }
 
 TEST_F(DisplacedMembers, AreOffTheListButAwaitedIfNewMachinesHaveTheirAddresses) {
@@ -150,7 +163,7 @@ TEST_F(DisplacedMembers, AreOffTheListButAwaitedIfNewMachinesHaveTheirAddresses)
   EXPECT_FALSE(may_stop());
   ASSERT_EQ(ask(s.client("operator"), *early[0], give_up).status(), wire::Reply::OK);
   s.wait(1min);
-  EXPECT_TRUE(may_stop());
+  expect_that_only_its_remains_count();
 }
 
 TEST_F(DisplacedMembers, DoNotReplaceOneThatHasMovedThereWhileEtcdHasNoMajority) {

@@ -13,6 +13,7 @@
 //
 // A block counts as lost only if every node that is up and may have it has been listed. It then
 // holds up no stop, unless the stop could keep the nodes that are down from bringing it back.
+// A session that has lost its end holds up the nodes that have its records (remains_watch.h).
 #pragma once
 
 #include <functional>
@@ -58,6 +59,7 @@ struct OpenVotes {
   bool are_all_up = false;
   bool may_make_a_majority = false;  // Once nodes return.
   bool lists_snapshots = false;
+  bool is_evictable = false;
 };
 OpenVotes open_votes_of(const wire::Manifest& manifest, const Membership& membership);
 
@@ -75,6 +77,8 @@ void add_damaged(const std::string& session, wire::Safety& safety);
 void add_unchecked(const std::string& session, wire::Safety& safety);
 // For a session whose manifest is in doubt (context/manifest_doubts.h).
 void add_unread(const std::string& session, wire::Safety& safety);
+// For a session that has lost its end, and of which the stop could take what a recovery would save.
+void add_remains(const std::string& session, wire::Safety& safety);
 // See holder/sparing.h.
 void add_spared(const std::string& session, wire::Safety& safety);
 
