@@ -203,7 +203,31 @@ class ReportCollector : public Operation {
       node = {report.member(), report.serving() ? "up" : "starting", report};
       if (report.disk_is_stalled()) node.state = "stalled";
     }
-    if (++answers_ == cluster_.nodes.size()) ask_about_the_catalog();
+    if (++answers_ == cluster_.nodes.size()) await_the_sweep(kReportWaitsForSweepRounds);
+  }
+
+  // After a change of members, a sweep of few sessions ends in a moment.
+  void await_the_sweep(int rounds_left) {
+    calls_.clear();
+    const auto sweeper = std::ranges::find_if(cluster_.nodes, [](const ClusterReport::Node& node) {
+      return node.report.repair().has_covers_orphans();
+    });
+    if (rounds_left == 0 || sweeper == cluster_.nodes.end() || is_certain(cluster_) ||
+        !repair::is_certain(cluster_.safety)) {
+      return ask_about_the_catalog();
+    }
+    const auto on_reply = [=, this](const wire::Reply& reply) {
+      if (reply.report().member().node() == sweeper->member.node())
+        sweeper->report = reply.report();
+      await_the_sweep(rounds_left - 1);
+    };
+    timer_ = runtime_.clock.after(kReportWaitsForSweepPause, [=, this] {
+      wire::Request request;
+      request.mutable_node_status();
+      request.set_to_node(sweeper->member.node());
+      calls_.push_back(transport_.call(sweeper->member.address(), request, {}, on_reply));
+      timer_ = runtime_.clock.after(kReportTimeout, [this] { ask_about_the_catalog(); });
+    });
   }
 
   void ask_about_the_catalog() {
@@ -254,6 +278,11 @@ Pending collect_report(Runtime runtime, Transport& transport, const wire::Member
 
 uint64_t used_bytes(const wire::MemoryUse& memory) {
   return memory.fragment_bytes() + memory.header_bytes();
+}
+
+bool is_certain(const ClusterReport& cluster) {
+  const auto covers = [](const auto& node) { return node.report.repair().covers_orphans(); };
+  return repair::is_certain(cluster.safety) && std::ranges::any_of(cluster.nodes, covers);
 }
 
 int nodes_with_disks(const ClusterReport& cluster) {

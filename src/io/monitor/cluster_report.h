@@ -39,6 +39,10 @@ struct ClusterReport {
 // Of the capacity, so without the indexes, which are outside the arena.
 uint64_t used_bytes(const wire::MemoryUse& memory);
 
+// Whether every session is accounted for, even one of which no node knows, so that the margin
+// holds.
+bool is_certain(const ClusterReport& cluster);
+
 int nodes_with_disks(const ClusterReport& cluster);
 // Whether every session is known to have all its fragments and votes on disks.
 bool outlives_a_power_cut(const ClusterReport& cluster);

@@ -25,6 +25,10 @@ inline constexpr size_t kReportBatch = 32;
 inline constexpr Duration kReportBatchPause = 10ms;
 // A report is completed without the nodes that have not answered by then.
 inline constexpr Duration kReportTimeout = 2s;
+// The member that sweeps etcd is asked again so often, if the report lacks only the end of its
+// sweep.
+inline constexpr int kReportWaitsForSweepRounds = 5;
+inline constexpr Duration kReportWaitsForSweepPause = 100ms;
 // Several nodes are asked whether etcd answers, because one may be cut off from it.
 inline constexpr size_t kNodesAskedAboutTheCatalog = 3;
 // Repair starts slowly, with a few fragments. So its rate is shown only once it has run for the

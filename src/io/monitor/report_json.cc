@@ -80,7 +80,7 @@ json::object eviction_json(const RepairTotals& totals, const wire::RepairSetting
 json::object summary_of(const ClusterReport& cluster) {
   const RepairTotals totals(cluster);
   const wire::Safety& safety = cluster.safety;
-  const bool has_margin = repair::is_certain(safety) && safety.has_margin();
+  const bool has_margin = is_certain(cluster) && safety.has_margin();
   return {{"cluster", hex(cluster.cluster_id)},
           {"headline", headline_of(cluster)},
           {"racks_that_may_fail", has_margin ? json::value(safety.margin()) : nullptr},

@@ -62,6 +62,10 @@ void OrphanSweeper::on_health() {
   if (is_our_job() && may_have_missed_some()) then(&OrphanSweeper::begin_sweep, {});
 }
 
+void OrphanSweeper::hurry() {
+  if (!covering_ && is_our_job() && !knows_all()) then(&OrphanSweeper::begin_sweep, {});
+}
+
 bool OrphanSweeper::knows_all() const {
   return covered_ && is_our_job() && !may_have_missed_some();
 }
@@ -69,11 +73,13 @@ bool OrphanSweeper::knows_all() const {
 bool OrphanSweeper::may_have_missed_some() const {
   std::set<std::string_view> racks;
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
-    if (known.up || known.replaced || (covered_ && covered_->down.contains(known.id()))) continue;
-    racks.insert(known.member().rack());
+    const bool has_failed = covered_ ? known.emptied_at >= covered_->began ||
+                                           (!known.up && !covered_->down.contains(known.id()))
+                                     : !known.up && !known.replaced;
+    if (has_failed) racks.insert(known.member().rack());
   }
   const int of_any_extent = static_cast<int>(tolerance_of(ctx_.membership.settings())) + 1;
-  const std::optional<int> seen = covered_ ? covered_->smallest_majority : std::nullopt;
+  const std::optional<int> seen = covered_ ? covered_->fewest_voters : std::nullopt;
   return std::ssize(racks) >= seen.value_or(of_any_extent);
 }
 
@@ -97,9 +103,9 @@ void OrphanSweeper::begin_sweep() {
     covered_.reset();
     return then(&OrphanSweeper::begin_sweep, kOrphanSweepPause);
   }
-  covering_ = Coverage{};
+  covering_ = Coverage{.began = ctx_.now()};
   for (const auto& [name, known] : ctx_.membership.member_list().by_name()) {
-    if (!known.up && !known.replaced) covering_->down.insert(known.id());
+    if (!known.up) covering_->down.insert(known.id());
   }
   listed_up_to_.clear();
   list_names();
@@ -171,8 +177,7 @@ void OrphanSweeper::examine_next() {
     reads_.pop_front();
     if (!read_.manifest) continue;
     const wire::Extent& open = open_extent(manifest());
-    std::optional<int>& smallest = covering_->smallest_majority;
-    smallest = std::min(smallest.value_or(kMaxSlots), majority_of(open));
+    count_on(majority_of(open));
     if (has_a_majority(manifest(), ctx_.membership)) {
       suspects_.erase(manifest().name());
       continue;
@@ -180,6 +185,7 @@ void OrphanSweeper::examine_next() {
     Suspect& known = suspects_[manifest().name()];
     if (may_regain_a_majority(open, ctx_.membership) && votes_of(open, ctx_.membership) > 0) {
       known = {.manifest = read_.manifest};  // It has a steward, unless its last voters fail too.
+      count_on(votes_of(open, ctx_.membership));
       continue;
     }
     return take_as_suspect();
@@ -188,6 +194,12 @@ void OrphanSweeper::examine_next() {
   then(&OrphanSweeper::read_manifests, may_have_missed_some()
                                            ? std::min(pause, kOrphanSweepTimeout)
                                            : std::max(pause, kOrphanSweepBatchPause));
+}
+
+// A steward without a vote is one node.
+void OrphanSweeper::count_on(int voters) {
+  std::optional<int>& fewest = covering_->fewest_voters;
+  fewest = std::min(fewest.value_or(kMaxSlots), std::max(voters, 1));
 }
 
 void OrphanSweeper::take_as_suspect() {
@@ -216,6 +228,7 @@ void OrphanSweeper::conclude(bool is_lost) {
   // The manifest has the length only as of the last roll. Report at least one block, so that the
   // alarm fires.
   suspect().lost_blocks = is_lost ? std::max(open.mark().blocks(), 1U) : 0;
+  if (!is_lost) count_on(votes_of(open, ctx_.membership));
   suspect().may_return = has_a_holder_down(manifest(), ctx_.membership);
 
   if (is_lost && has_something_to_remove(manifest()))
@@ -301,6 +314,7 @@ size_t OrphanSweeper::damaged_manifests() const {
 }
 
 void OrphanSweeper::report(wire::RepairReport& report) const {
+  if (is_our_job()) report.set_covers_orphans(knows_all());
   for (const auto& [session, known] : suspects_) {
     if (!known.is_reported()) continue;
     add_loss(report, known.id, known.lost_blocks);

@@ -20,14 +20,16 @@ class OrphanSweeper {
   explicit OrphanSweeper(RepairContext& ctx);
 
   void on_health();
+  // Begins a sweep without the usual pause, unless the last one still vouches for the report.
+  void hurry();
   void report(wire::RepairReport& report) const;
   size_t damaged_manifests() const;
 
   // The sessions whose voters are all down but may return, and which name any of these nodes. With
   // no nodes, all such sessions.
   std::vector<std::string> awaiting_nodes(const std::set<NodeId>& stopping) const;
-  // Whether that list is complete: this node has finished a sweep, and since that began too few
-  // racks have failed to take all voters from a session that had a majority.
+  // Whether that list and the report are complete: this node has finished a sweep, and since that
+  // began too few racks have failed or rebooted to take all voters from a session with a steward.
   bool knows_all() const;
 
  private:
@@ -44,8 +46,9 @@ class OrphanSweeper {
   };
   // What a sweep allows this node to say of the sessions that are not suspects.
   struct Coverage {
-    std::set<NodeId> down;  // Since before the sweep began, so no session counted on them.
-    std::optional<int> smallest_majority;
+    Time began{};
+    std::set<NodeId> down;  // Or departed, since before then, so no session counted on them.
+    std::optional<int> fewest_voters;  // Of a session that has a steward. A majority at most.
     bool has_skipped_some = false;
     int64_t sessions = 0;
   };
@@ -59,6 +62,7 @@ class OrphanSweeper {
   void give_up_sweep();
   void end_sweep();
   void examine_next();
+  void count_on(int voters);
   void take_as_suspect();
   void find_steward();
   void conclude(bool is_lost);
