@@ -7,6 +7,7 @@
 #include "io/access/reach.h"
 #include "io/access/rules.h"
 #include "io/access/vouchers.h"
+#include "io/crypto/tls.h"
 #include "wire/extent.h"
 #include "wire/relay.h"
 #include "wire/reply.h"
@@ -30,12 +31,15 @@ bool has_expired(const Claims& claims) {
 
 // Nodes know each other by certificate, so none would notice that another's clock or keys make it
 // refuse tokens. A survey therefore compares both (core/repair/steward/safety.cc). Nor would they
-// notice an expired certificate, since their connections stay open.
-Responder telling_credentials(uint64_t keys, bool is_trusted, Responder respond) {
-  return [keys, is_trusted, respond = std::move(respond)](Reply reply, Bytes payload) {
+// notice an expired certificate or another authority, since their connections stay open.
+Responder telling_credentials(uint64_t keys, Tls* tls, Responder respond) {
+  const bool is_trusted = tls == nullptr || tls->is_trusted();
+  const uint64_t authorities = tls == nullptr ? 0 : tls->digest_of_authorities();
+  return [=, respond = std::move(respond)](Reply reply, Bytes payload) {
     if (reply.has_safety()) {
       reply.mutable_safety()->set_unix_s(time(nullptr));
       reply.mutable_safety()->set_token_keys(keys);
+      reply.mutable_safety()->set_authorities(authorities);
       if (!is_trusted)
         reply.mutable_safety()->add_objections()->set_kind(wire::Objection::BAD_CERTIFICATE);
     }
@@ -125,8 +129,7 @@ class Guard::GuardedService final : public ConnectionService {
     if (!claims_ || claims_->tenant.empty()) {
       if (request.has_node_status()) {
         guard_.refresh_keys();
-        respond =
-            telling_credentials(guard_.keys_.digest(), guard_.is_trusted_(), std::move(respond));
+        respond = telling_credentials(guard_.keys_.digest(), guard_.tls_, std::move(respond));
       }
       if (claims_) respond = with_own_contacts(guard_.find_address_, std::move(respond));
       if (request.has_slot_limit()) return place(request, std::move(respond));

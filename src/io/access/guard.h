@@ -12,6 +12,8 @@
 
 namespace shardkeep {
 
+class Tls;
+
 // Where the member list has a node. It is empty if that does not know the node.
 using FindAddress = std::function<Address(NodeId)>;
 
@@ -26,7 +28,7 @@ class Guard final : public Authenticator {
 
   std::unique_ptr<ConnectionService> admit(std::function<bool()> is_node) override;
   bool is_administrator(std::string_view token);
-  void report_certificate(std::function<bool()> is_trusted) { is_trusted_ = std::move(is_trusted); }
+  void report_certificates(Tls& tls) { tls_ = &tls; }  // To surveys. It must outlive the guard.
   // Only tokens state quotas, so this adds that of the last one with which the tenant has
   // connected.
   void add_quota(wire::UsagePage::Entry& tenant) const;
@@ -42,7 +44,7 @@ class Guard final : public Authenticator {
   Service& node_;
   const Storage& store_;
   FindAddress find_address_;
-  std::function<bool()> is_trusted_ = [] { return true; };
+  Tls* tls_ = nullptr;
   std::filesystem::path keys_file_;
   WatchedFiles watch_;
   TokenKeys keys_;

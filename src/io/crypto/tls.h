@@ -50,6 +50,8 @@ class Tls {
   bool wants_a_ticket();
   // Whether a node would now accept its own certificate from a peer.
   bool is_trusted();
+  // As in Trust, or 0 once the process is exiting.
+  uint64_t digest_of_authorities();
 
   // Use the next four under an OpenSslUse. The first is what the files say now.
   std::shared_ptr<Trust> trust();

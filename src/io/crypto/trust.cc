@@ -4,6 +4,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "base/hash.h"
 #include "io/crypto/records.h"
 #include "io/crypto/tls.h"
 
@@ -78,6 +79,19 @@ Owned<SSL_CTX, SSL_CTX_free> new_context() {
   return context;
 }
 
+// The store has each certificate once.
+uint64_t digest_of(X509_STORE* store) {
+  uint64_t digest = 0;
+  const auto* objects = X509_STORE_get0_objects(store);
+  for (int i = 0; i < sk_X509_OBJECT_num(objects); ++i) {
+    const X509* authority = X509_OBJECT_get0_X509(sk_X509_OBJECT_value(objects, i));
+    std::array<unsigned char, EVP_MAX_MD_SIZE> hash{};
+    if (authority != nullptr && X509_digest(authority, EVP_sha256(), hash.data(), nullptr) == 1)
+      digest ^= hash_of({reinterpret_cast<const char*>(hash.data()), hash.size()});
+  }
+  return digest;
+}
+
 Error bad(const std::filesystem::path& file) {
   return {ErrorCode::kInvalid, fmt::format("cannot use {}: {}; `shardkeep certs` makes such files",
                                            file.string(), take_openssl_error())};
@@ -103,6 +117,7 @@ Result<std::shared_ptr<Trust>> Trust::load(const Files& files) {
   auto context = new_context();
   if (SSL_CTX_load_verify_file(context.get(), files[0].c_str()) != 1) return bad(files[0]);
   if (files.size() > 1) {
+    trust->digest_of_authorities_ = digest_of(SSL_CTX_get_cert_store(context.get()));
     if (SSL_CTX_use_certificate_chain_file(context.get(), files[1].c_str()) != 1) {
       return bad(files[1]);
     }

@@ -21,10 +21,13 @@ class Trust {
   // Only a client has these. It then makes the context only if it comes to need one.
   const std::optional<OwnAuthorities>& own_authorities() const { return own_authorities_; }
   SSL_CTX* context();
+  // Only a node has this. It depends on the certificates in ca.pem, and not on their order.
+  uint64_t digest_of_authorities() const { return digest_of_authorities_; }
 
  private:
   const std::shared_ptr<Keyring> keyring_ = std::make_shared<Keyring>();
   std::optional<OwnAuthorities> own_authorities_;
+  uint64_t digest_of_authorities_ = 0;
   std::mutex mutex_;  // Guards the member below.
   Owned<SSL_CTX, SSL_CTX_free> context_;
 };

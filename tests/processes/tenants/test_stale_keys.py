@@ -31,6 +31,14 @@ class TwoFolders(Rig):
         return subprocess.run([PROGRAM, "ok-to-stop", name, "--seeds", self.seeds]).returncode == 0
 
 
+def verdict(site):
+    try:
+        site.http(1, "/ok-to-stop/node-2")
+    except urllib.error.HTTPError as refusal:
+        return refusal.read().decode()
+    return "yes"
+
+
 @pytest.mark.takes(20)
 def test_only_the_node_with_stale_keys_may_be_stopped_until_it_has_the_new_ones():
     with TwoFolders(7000, racks=3) as site:
@@ -58,13 +66,6 @@ def test_only_the_node_with_stale_keys_may_be_stopped_until_it_has_the_new_ones(
 
 @pytest.mark.takes(20)
 def test_nodes_do_not_count_on_one_whose_certificate_has_expired():
-    def verdict():
-        try:
-            site.http(1, "/ok-to-stop/node-2")
-        except urllib.error.HTTPError as refusal:
-            return refusal.read().decode()
-        return "yes"
-
     def sign_for(days):
         ask = "openssl x509 -x509toreq -in node.pem -key node.key -copy_extensions copy"
         sign = f"openssl x509 -req -CA ca.pem -CAkey ca.key -copy_extensions copy -days {days}"
@@ -72,8 +73,33 @@ def test_nodes_do_not_count_on_one_whose_certificate_has_expired():
         os.replace(site.dir / "own" / "new", site.dir / "own" / "node.pem")
 
     with TwoFolders(7000, racks=3) as site:
-        until(lambda: verdict() == "yes")
+        until(lambda: verdict(site) == "yes")
         sign_for(-1)
-        until(lambda: "node-0: " in verdict())
+        until(lambda: "node-0: " in verdict(site))
         sign_for(1)
-        until(lambda: verdict() == "yes")
+        until(lambda: verdict(site) == "yes")
+
+
+@pytest.mark.takes(20)
+def test_nodes_do_not_count_on_one_that_has_missed_a_new_authority():
+    def put(folder, file, text):
+        (site.dir / folder / "new").write_text(text)
+        os.replace(site.dir / folder / "new", site.dir / folder / file)
+
+    def renew(folder):
+        for file in ("node.key", "node.pem", "ca.pem"):
+            put(folder, file, (site.dir / "next" / file).read_text())
+
+    with TwoFolders(7000, racks=3) as site:
+        run("certs", site.dir / "next")
+        old, new = ((site.dir / folder / "ca.pem").read_text() for folder in ("tls", "next"))
+        put("tls", "ca.pem", old + new)
+        until(lambda: "ALARM   node-0: ca.pem differs" in site.status())
+        put("own", "ca.pem", new + old)
+        until(lambda: verdict(site) == "yes")  # Their order does not matter.
+
+        put("own", "ca.pem", old)
+        renew("tls")
+        until(lambda: "node-0: ca.pem differs" in verdict(site))
+        renew("own")
+        until(lambda: verdict(site) == "yes")

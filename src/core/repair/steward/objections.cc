@@ -27,6 +27,10 @@ const std::vector<ObjectionWords>& words_of_objections() {
        "node.pem has expired, or ca.pem does not vouch for it, so new clients refuse the node: "
        "copy the latest files to it",
        true},
+      {Objection::OTHER_AUTHORITIES, "trusts other authorities",
+       "ca.pem differs from most nodes', so new clients may refuse the node, or it may accept an "
+       "authority that was given up: copy the latest files to all nodes",
+       true},
       {Objection::BAD_LINKS, "cannot exchange large messages",
        "large messages to and from other racks do not get through, so fragments may not either: "
        "check the MTU and the load of the links",
