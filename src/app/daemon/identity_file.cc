@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <array>
 #include <iomanip>
 #include <sstream>
 
@@ -14,6 +14,18 @@
 
 namespace shardkeep {
 namespace {
+
+// A stream would end early at a read that fails, and the file would seem damaged.
+std::string contents_of(const std::filesystem::path& path) {
+  const File file = or_throw(File::open(path, O_RDONLY));
+  std::string text;
+  for (std::array<char, 4 * kKiB> part{};;) {
+    const ssize_t bytes = TEMP_FAILURE_RETRY(read(file.descriptor(), part.data(), part.size()));
+    if (bytes < 0) throw FatalError(file_error("read", path));
+    if (bytes == 0) return text;
+    text.append(part.data(), bytes);
+  }
+}
 
 // The checksum is there for edits too, since a rack that is changed by hand is as harmful as one
 // that is changed by a flag.
@@ -26,10 +38,7 @@ std::string text_of(const IdentityRecord& record) {
 }
 
 IdentityRecord read_record(const std::filesystem::path& path) {
-  std::ifstream file(path);
-  if (!file) throw FatalError(file_error("read", path));
-  std::stringstream text;
-  text << file.rdbuf();
+  std::stringstream text(contents_of(path));
   IdentityRecord record;
   uint64_t node = 0;
   uint64_t cluster_id = 0;
@@ -49,10 +58,7 @@ std::string text_of_id(uint64_t id) { return fmt::format("{:016x}\n", id); }
 // The file is missing until the node has reached etcd.
 uint64_t read_etcd_id(const std::filesystem::path& path) {
   if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return 0;
-  std::ifstream file(path);
-  if (!file) throw FatalError(file_error("read", path));
-  std::stringstream text;
-  text << file.rdbuf();
+  std::stringstream text(contents_of(path));
   uint64_t id = 0;
   text >> std::hex >> id;
   if (text_of_id(id) == text.str()) return id;
@@ -73,10 +79,7 @@ std::string text_of(const LastStart& last) {
 // Releases up to 0.3 did not write it.
 std::optional<LastStart> read_last_start(const std::filesystem::path& path) {
   if (access(path.c_str(), F_OK) != 0 && errno == ENOENT) return std::nullopt;
-  std::ifstream file(path);
-  if (!file) throw FatalError(file_error("read", path));
-  std::stringstream text;
-  text << file.rdbuf();
+  std::stringstream text(contents_of(path));
   LastStart last;
   uint64_t incarnation = 0;
   text >> std::quoted(last.where.disk) >> std::quoted(last.where.arena) >> std::hex >>
@@ -93,6 +96,7 @@ File locked(const std::filesystem::path& folder) {
   or_throw(make_directories(folder));
   File lock = or_throw(File::open(folder, O_RDONLY | O_DIRECTORY));
   if (!lock.try_lock()) {
+    if (errno != EWOULDBLOCK) throw FatalError(file_error("lock", folder));
     throw FatalError(
         ErrorCode::kExists,
         fmt::format("another process is using {}: stop it, or give this node a --dir of "

@@ -54,15 +54,28 @@ bool is_of_a_later_format(const rocksdb::Status& status) {
          status.ToString().find("Corrupt or unsupported") != std::string::npos;
 }
 
+// It also calls an index corrupt if a system call fails while it checks the files. Only a file that
+// is not there proves anything (R16).
+bool quotes_a_failed_call(const rocksdb::Status& status) {
+  const std::string text = status.ToString();
+  for (int error = 1; error <= EHWPOISON; ++error) {
+    if (error != ENOENT && text.find(std::generic_category().message(error)) != std::string::npos)
+      return true;
+  }
+  return false;
+}
+
 bool is_damaged(const rocksdb::Status& status) {
-  return status.IsCorruption() && !is_of_a_later_format(status);
+  return status.IsCorruption() && !is_of_a_later_format(status) && !quotes_a_failed_call(status);
 }
 
 // As in `file_error`. RocksDB keeps errno only in its message.
 ErrorCode code_of(const rocksdb::Status& status) {
   if (status.IsNoSpace()) return ErrorCode::kFull;
-  const bool is_denied = status.ToString().ends_with(std::generic_category().message(EACCES));
-  return status.IsIOError() && !is_denied ? ErrorCode::kUnavailable : ErrorCode::kInvalid;
+  if (status.ToString().find(std::generic_category().message(EACCES)) != std::string::npos)
+    return ErrorCode::kInvalid;
+  return status.IsIOError() || quotes_a_failed_call(status) ? ErrorCode::kUnavailable
+                                                            : ErrorCode::kInvalid;
 }
 
 std::string describe(const rocksdb::Status& status) {
@@ -134,7 +147,10 @@ class Drive final : public Disk {
     if (Status made = make_directories(folder_); !made) return made;
     lock_ = ::open(folder_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
     if (lock_ < 0) return file_error("open", folder_);
-    if (flock(lock_, LOCK_EX | LOCK_NB) != 0) return cannot("use", folder_, "another node has it");
+    if (flock(lock_, LOCK_EX | LOCK_NB) != 0) {
+      return errno == EWOULDBLOCK ? cannot("use", folder_, "another node has it")
+                                  : file_error("lock", folder_);
+    }
     std::error_code error;
     if (const fs::path open = fmt::format("/proc/self/fd/{}", lock_); fs::exists(open, error))
       index_path_ = open / kIndex;
@@ -332,8 +348,13 @@ class Drive final : public Disk {
       if (!status.ok()) index_.reset();
       return status;
     };
+    const auto seems_lost = [](const rocksdb::Status& status) {
+      return is_damaged(status) || status.IsPathNotFound();
+    };
     rocksdb::Status status = try_to_open();
-    if (is_damaged(status) || status.IsPathNotFound()) {
+    // RocksDB does not report every call that has failed, and real damage shows again.
+    if (seems_lost(status)) status = try_to_open();
+    if (seems_lost(status)) {
       discard_index(status.ToString());
       status = try_to_open();
     }
