@@ -12,6 +12,8 @@
 #include <optional>
 #include <vector>
 
+#include "app/daemon/parked_witness.h"
+#include "base/hash.h"
 #include "io/file/file.h"
 
 namespace shardkeep {
@@ -25,6 +27,7 @@ struct Inode {
   uint64_t device = 0;
   uint64_t number = 0;
   bool operator==(const Inode&) const = default;
+  uint64_t digest() const { return mix(device, number); }
 };
 
 }  // namespace
@@ -138,9 +141,12 @@ Result<WitnessSegment> WitnessSegment::open(const fs::path& path, int descriptor
   const Inode arena{about.st_dev, about.st_ino};
 
   Result<Attached> attached = scan(arena);
-  if (!attached->segment) attached = make_segment(path);
+  const std::optional<Witness> parked = take_parked_witness(arena.digest());
+  const bool is_new = !attached->segment;
+  if (is_new) attached = make_segment(path);
   if (!attached) return attached.error();
   const auto& [id, segment] = *attached;
+  if (is_new && parked) segment->witness = *parked;
   segment->arena = arena;
   if (segment->path.data() != absolute.native()) {
     // Other nodes pass over the segment while its location is half written.
@@ -149,6 +155,11 @@ Result<WitnessSegment> WitnessSegment::open(const fs::path& path, int descriptor
     segment->magic = kMagic;
   }
   return WitnessSegment(id, segment);
+}
+
+WitnessSegment::~WitnessSegment() {
+  if (segment_ && are_segments_removed_at_exit() && !is_orphaned(*segment_))
+    park_witness(segment_->arena.digest(), segment_->witness);
 }
 
 Witness& WitnessSegment::witness() const { return segment_->witness; }

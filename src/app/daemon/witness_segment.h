@@ -20,6 +20,10 @@ class WitnessSegment {
   // It also calls remove_orphaned_witnesses().
   static Result<WitnessSegment> open(const std::filesystem::path& path, int descriptor);
 
+  WitnessSegment(WitnessSegment&&) = default;
+  // The arena must not change any more, and must still be locked. See parked_witness.h.
+  ~WitnessSegment();
+
   Witness& witness() const;
 
   // `ipcrm` can remove a segment that is in use, which then lasts only as long as this process. If
