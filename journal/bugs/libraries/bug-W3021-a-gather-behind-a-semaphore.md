@@ -17,7 +17,8 @@ future's `_callbacks`, and a group's `_parent_task` and `_exiting`. If they go, 
 | A refusal counts as a new failure | Two workers would refuse each other for ever |
 
 **What it cost.** Unrelated tasks that share a handle each get one *unavailable* after another's failure, also after *exists* or a cancellation. So does a caller that learns of the error only later and as a value,
-or through a queue. A failure lists the loop's tasks, once in a turn of the loop for all handles.
+or through a queue. A failure lists the loop's tasks, once in a turn of the loop for all handles. Each later write on that handle makes the check: 10,000 gathered
+appends took 0.87 s of processor time after a failure and 0.60 s without one, measured once on a busy machine.
 
 **What is left.** A task that is made after the failure is independent of it, and so is one that `shield` makes then. So are the tasks of another thread.
 
