@@ -7,6 +7,7 @@
 
 #include "core/gateway/absent_slots.h"
 #include "core/gateway/tuning.h"
+#include "core/manifests/deputies.h"
 #include "core/membership/voter.h"
 #include "core/placement/code.h"
 #include "core/placement/room.h"
@@ -27,6 +28,7 @@ NodeSearch::NodeSearch(const PlacementContext& ctx, const wire::Manifest& manife
       constraints_(std::move(constraints)),
       done_(std::move(done)),
       salt_(ctx.runtime.random.next()),
+      steward_(is_roll() ? first_holder(manifest) : NodeId{}),
       began_(now()),
       probes_(racks().size()) {
   for (const NodeId node : constraints_.avoid) {
@@ -277,6 +279,7 @@ bool NodeSearch::is_late(const Probe& probe) const {
 }
 
 // Keeps two probes in flight until one has found free memory. A survivor gets the first chance.
+// The steward is one of the two, because its successor would have to scan the whole session.
 void NodeSearch::probe_rack(size_t rack) {
   auto& probes = probes_[rack].nodes;
   // Another node may have taken its name or address since the search began.
@@ -294,7 +297,11 @@ void NodeSearch::probe_rack(size_t rack) {
   }
   if (in_flight >= kPlacementChoices) return;
   const auto known = [this](const Rack& r, NodeId node) { return fitness_of(r, node); };
-  for (const NodeId node : candidates_in(racks()[rack], known, salt_)) {
+  std::vector<NodeId> candidates = candidates_in(racks()[rack], known, salt_);
+  const auto steward = std::ranges::find(candidates, steward_);
+  if (steward != candidates.end() && known(racks()[rack], steward_) == Fitness::kGood)
+    std::rotate(candidates.begin(), steward, steward + 1);
+  for (const NodeId node : candidates) {
     if (probes.contains(node)) continue;
     probe(rack, node);
     if (++in_flight == kPlacementChoices) return;
@@ -348,10 +355,11 @@ void NodeSearch::take_free_bytes(Probe& probe, uint64_t free_bytes, uint64_t cap
 std::optional<NodeId> NodeSearch::choice_in(size_t rack) const {
   std::optional<std::tuple<Fitness, double, NodeId>> best;
   for (const auto& [node, probe] : probes_[rack].nodes) {
-    if (probe.state == Probe::State::kWaiting && now() - probe.asked < kWaitForSecondChoice) {
+    const Duration patience = node == steward_ ? probe_timeout() : kWaitForSecondChoice;
+    if (probe.state == Probe::State::kWaiting && now() - probe.asked < patience)
       return std::nullopt;
-    }
-    const std::tuple candidate(fitness_of(racks()[rack], node), -probe.placement_score, node);
+    const double score = probe.placement_score + (node == steward_ ? kStewardsLead : 0);
+    const std::tuple candidate(fitness_of(racks()[rack], node), -score, node);
     if (probe.state != Probe::State::kHasRoom || std::get<0>(candidate) == Fitness::kOut) continue;
     if (!best || candidate < *best) best = candidate;
   }

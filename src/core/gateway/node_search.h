@@ -1,7 +1,7 @@
 // Finds a live node with free memory for each slot of a session's next extent. It pings two nodes
 // in each of the racks that it wants, and in a few more. It does not wait for the member list to
 // notice a failure: a rack that is late is replaced by one that has answered. After a failure it
-// asks the session's surviving holders first.
+// asks the session's surviving holders first, and in any roll it prefers the session's steward.
 #pragma once
 
 #include <map>
@@ -108,6 +108,7 @@ class NodeSearch : public Operation {
   Constraints constraints_;
   std::function<void(Outcome)> done_;
   uint64_t salt_;
+  const NodeId steward_;  // While all its holders are well. None for a new session.
   const Time began_;
   int probed_ = 0;
   int first_wave_ = 0;  // The number of probes sent at the start.

@@ -27,6 +27,10 @@ inline constexpr size_t kSpareRacks = 3;
 inline constexpr size_t kRacksSampledForRoom = 32;
 // It probes this many nodes in each rack and takes the emptier. Two are enough to even out memory.
 inline constexpr int kPlacementChoices = 2;
+// In a roll, the session's steward counts as having this much more of its memory free. That is
+// twice the noise in a placement's score, so it stays at least until it is a tenth fuller than the
+// other.
+inline constexpr double kStewardsLead = 0.2;
 // A gateway that places this many extents within that time does not probe a node that has told it
 // of its memory since then, if at least this part was free.
 inline constexpr size_t kPlacementsBeforeRemembering = 6;

@@ -67,6 +67,7 @@ struct ExtentState {
   // A live record has fewer fragments than its n, and that may be because it was superseded or its
   // extent dropped while the holders were being listed.
   bool may_have_met_a_release = false;
+  bool has_lost_an_old_version = false;  // One that a forkable session keeps beside its blocks.
   bool silent_may_have_a_lost_block = false;
   SlotMask remains;  // Has a fragment of a lost block that silent members may bring back.
   bool has_a_forged_record = false;

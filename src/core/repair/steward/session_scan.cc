@@ -16,13 +16,15 @@ bool is_unchanged(const wire::Extent& extent, const wire::Extent* now) {
   return now && now->mark().closed() == extent.mark().closed() && have_same_slots(extent, *now);
 }
 
-// Whether the session has lost a snapshot, or its own blocks. A later horizon takes only records
-// whose loss nobody counts.
-bool keeps_less(const wire::Manifest& now, const wire::Manifest& before) {
-  const auto is_listed = [&](const wire::Snapshot& one) { return find_snapshot(now, one.id()); };
+// A later horizon does not count, since it takes only records whose loss nobody counts.
+bool keeps_other_blocks(const wire::Manifest& now, const wire::Manifest& before) {
   return is_retired(now) != is_retired(before) ||
-         now.forkable().spares() != before.forkable().spares() ||
-         !std::ranges::all_of(before.forkable().snapshots(), is_listed);
+         now.forkable().spares() != before.forkable().spares();
+}
+
+bool has_dropped_a_snapshot(const wire::Manifest& now, const wire::Manifest& before) {
+  const auto is_listed = [&](const wire::Snapshot& one) { return find_snapshot(now, one.id()); };
+  return !std::ranges::all_of(before.forkable().snapshots(), is_listed);
 }
 
 // The block that a record may have made bulk, in a session that has lately had so many blocks.
@@ -267,14 +269,21 @@ void SessionScan::catch_up(wire::SessionView view, std::function<void()> then) {
                           });
 }
 
-// Reloads the manifest, because a dropped extent cannot otherwise be told from a lost one.
+// Reloads the manifest, because a dropped extent cannot otherwise be told from a lost one. Nor can
+// the version of a dropped snapshot. But an owner may drop one at every step, so that ends the scan
+// only if such a version seems lost. One that seems short is at worst rebuilt in vain.
 void SessionScan::check_manifest() {
   const std::string& name = view_.manifest().name();
   step_ = ctx_.manifests.get(name, Consistency::kLinearizable, [this, &name](const auto& read) {
     if (!read || read->changed_at == view_.revision()) return conclude(Ok{});
     ctx_.cache.learn(name, *read);
-    const bool still_holds = read->manifest && is_batch_as_in(*read->manifest) &&
-                             !keeps_less(*read->manifest, view_.manifest());
+    const bool may_miss_a_version =
+        end_ != End::kKnown || summary_.blocks.has_gap() ||
+        std::ranges::any_of(states_, &ExtentState::has_lost_an_old_version);
+    const bool still_holds =
+        read->manifest && is_batch_as_in(*read->manifest) &&
+        !keeps_other_blocks(*read->manifest, view_.manifest()) &&
+        !(may_miss_a_version && has_dropped_a_snapshot(*read->manifest, view_.manifest()));
     conclude(still_holds ? Status(Ok{}) : outdated());
   });
 }

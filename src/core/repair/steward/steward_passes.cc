@@ -88,7 +88,6 @@ void Steward::start_passes() {
     check(!managed.pass, "a session has one pass at a time");
     const auto on_step = [this, &managed, session] {
       tell_of_loss(session, managed);
-      if (managed.released) to_reconsider_.insert(session);
       wake_by(ctx_.now());
     };
     const auto on_done = [this, &managed, on_step] {
