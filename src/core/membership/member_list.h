@@ -23,6 +23,7 @@ struct KnownMember {
   uint64_t sequence = 0;          // When this copy last changed it.
   Time emptied_at = Time::min();  // When this copy saw its incarnation change.
   Time accused_at = Time::min();  // When this copy heard of the present suspicion.
+  Time down_since = Time::max();  // While it is down. That may be before this process began.
   Time vouched_at = Time::min();  // When it last heard that somebody gets the member's bytes.
 
   const wire::Member& member() const { return rumour.member(); }
@@ -86,6 +87,7 @@ class MemberList {
  private:
   bool merge_record(const wire::Rumour& rumour);
   void note_change(KnownMember& peer);
+  void take_age_of_outage(KnownMember& peer, const wire::Rumour& rumour);
   void take_over(KnownMember& peer, const wire::Rumour& rumour);
   void retire(KnownMember& peer);
   void unindex(const KnownMember& peer);
@@ -94,6 +96,7 @@ class MemberList {
 
   Peers& verdicts_;
   Clock& clock_;
+  const Time started_ = clock_.now();
   std::function<void(const KnownMember&)> on_change_;
   std::map<std::string, KnownMember> peers_;
   boost::unordered_flat_map<NodeId, KnownMember*> by_id_;

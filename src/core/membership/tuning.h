@@ -44,6 +44,8 @@ inline constexpr Duration kCalmBeforePresumedDead = 2s;
 // Thousands of busy machines may never be calm. So a member that has not refuted a suspicion in
 // this long is presumed dead anyway.
 inline constexpr Duration kLongestDoubt = 15s;
+// An outage counts as no older than this, which is longer than any wait that begins with one.
+inline constexpr Duration kOldestOutage = 24h;
 // No client gives up a member for which somebody has lately vouched (R11). For a suspect, that news
 // spreads at most this often, which bounds the gossip that it causes.
 inline constexpr Duration kVouchPeriod = 500ms;

@@ -24,7 +24,7 @@ class Health {
   std::optional<Time> grace_ends(NodeId node, int margin);
   // The same for its fragments alone, which a disk keeps for longer than a node keeps its votes.
   std::optional<Time> grace_of_fragments_ends(NodeId node, int margin);
-  // When this node heard that it was down. Nothing if it is up.
+  // When it was found to be down, which may be before this process began. Nothing if it is up.
   std::optional<Time> down_since(NodeId node) const;
 
   // Whether some change has not been passed to `on_change` yet.
