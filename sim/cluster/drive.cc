@@ -88,7 +88,8 @@ class Drive::Opened final : public Disk {
 
   // It reads at its end, when the pages may have been given to another fragment.
   void read(std::vector<DiskPiece> pieces, OnRead done) override {
-    begin([this, pieces = std::move(pieces), done = std::move(done)] {
+    const Duration wait = drive_.book_read(pieces);
+    auto work = [this, pieces = std::move(pieces), done = std::move(done)] {
       bool has_read_all = true;
       for (const auto& [offset, bytes, key] : pieces) {
         if (key.empty()) image_.read(offset, bytes.span);
@@ -102,7 +103,8 @@ class Drive::Opened final : public Disk {
         }
       }
       done(has_read_all);
-    });
+    };
+    begin(std::move(work), wait);
   }
 
   void drain() override {
@@ -174,6 +176,14 @@ void Drive::ignore_flushes_for(Duration cached, bool only_some) {
   cached_for_ = cached;
   loses_only_some_ = only_some;
   cached_.clear();
+}
+
+Duration Drive::book_read(const std::vector<DiskPiece>& pieces) {
+  if (read_bytes_per_s_ == 0) return {};
+  reads_until_ = std::max(reads_until_, world_.now());
+  for (const DiskPiece& piece : pieces)
+    reads_until_ += Duration(1s) * static_cast<int64_t>(piece.bytes.size()) / read_bytes_per_s_;
+  return reads_until_ - world_.now();
 }
 
 Drive::Undo* Drive::begin_undo() {

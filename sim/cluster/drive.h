@@ -37,6 +37,8 @@ class Drive {
 
   // Reads and commits take between a tenth of this and all of it.
   void set_latency(Duration longest) { latency_ = longest; }
+  // Reads then also take turns, each for as long as its bytes need.
+  void limit_reads_to(int64_t bytes_per_s) { read_bytes_per_s_ = bytes_per_s; }
   void delay_commits_by(Duration delay) { commit_delay_ = delay; }
   void stall_for(Duration span) { stalls_until_ = world_.now() + span; }
   void fail_next_commit(bool fails = true) { fails_ = fails; }
@@ -53,7 +55,8 @@ class Drive {
     IndexChanges index;
   };
 
-  Undo* begin_undo();  // Null if the drive is honest.
+  Undo* begin_undo();                                        // Null if the drive is honest.
+  Duration book_read(const std::vector<DiskPiece>& pieces);  // Returns how long its turn is away.
 
   World& world_;
   Random random_;
@@ -64,6 +67,8 @@ class Drive {
   bool loses_only_some_ = false;
   std::deque<Undo> cached_;
   Duration latency_ = 1ms;
+  int64_t read_bytes_per_s_ = 0;  // 0 is no limit.
+  Duration reads_until_{};
   Duration commit_delay_{};
   Duration stalls_until_{};
   bool fails_ = false;

@@ -54,6 +54,30 @@ Scope scope_of(const Request& request) {
   }
 }
 
+// Stewards' listings travel with the votes, but what they verify is repair's work. Only those of
+// trims have no stamp. A client that verifies does so at CONTROL.
+Lane lane_of(const Request& request) {
+  if (request.list().verify() && request.priority() == wire::PACED)
+    return request.list().stamp() == 0 ? Lane::kTrim : Lane::kListing;
+  switch (request.priority()) {
+    case wire::RESUME_CRITICAL:
+      return Lane::kCritical;
+    case wire::RESUME_BULK:
+      return Lane::kStream;
+    case wire::REPAIR_NO_MARGIN:
+      return Lane::kNoMargin;
+    case wire::REPAIR_RESUMED:
+    case wire::REPAIR_CRITICAL:
+      return Lane::kCriticalRepair;
+    case wire::REPAIR_BULK:
+      return Lane::kBulkRepair;
+    case wire::MAINTENANCE:
+      return Lane::kMove;
+    default:
+      return Lane::kWorking;
+  }
+}
+
 Reply stalled() {
   Reply reply = reply_of(Reply::UNREACHABLE, "this node's disk does not answer");
   reply.set_disk_is_stalled(true);
@@ -91,7 +115,7 @@ void Gate::handle(const Request& request, const Bytes& payload, Responder respon
   }
   Scope scope = scope_of(request);
   if (scope.kind == Scope::kNothing) return serve_(request, payload, std::move(respond));
-  attempt(std::make_shared<Call>(Call{std::move(scope), std::move(respond), {request.priority()}}),
+  attempt(std::make_shared<Call>(Call{std::move(scope), std::move(respond), {lane_of(request)}}),
           request, payload);
 }
 

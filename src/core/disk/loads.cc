@@ -16,8 +16,8 @@ uint64_t checksum_of(const FragmentName& name, const Bytes& bytes) {
 }  // namespace
 
 struct DiskStore::Load {
-  Fragments fragments;  // Once it has ended, only those that are intact.
-  wire::Priority priority;
+  Fragments fragments;                 // Once it has ended, only those that are intact.
+  std::set<Lane> lanes;                // The most urgent comes first.
   std::vector<DiskPiece> pieces = {};  // Until it begins.
   uint64_t bytes = 0;
   std::vector<FragmentName> unreadable = {};
@@ -68,7 +68,7 @@ bool DiskStore::verify(HoldingKey key, RecordId id) {
 
 void DiskStore::load_in_background(const FragmentName& name) {
   if (loads_.contains(name) || bytes_to_read_ >= kMaxBytesBeforeScrub) return;
-  queue_load({{name, runtime_.buffers.take(find_record(name)->size)}}, wire::MAINTENANCE);
+  queue_load({{name, runtime_.buffers.take(find_record(name)->size)}}, Lane::kScrub);
 }
 
 void DiskStore::note_unreadable(const FragmentName& name) {
@@ -116,18 +116,18 @@ void DiskStore::load(const std::shared_ptr<Visit>& visit, std::function<void(boo
     if (buffer.size() < kSharesPagesBelowBytes) {
       small[name] = std::move(buffer);
     } else {
-      queue_load({{name, std::move(buffer)}}, visit->priority);
+      queue_load({{name, std::move(buffer)}}, visit->lane);
     }
   }
-  if (!small.empty()) queue_load(std::move(small), visit->priority);
+  if (!small.empty()) queue_load(std::move(small), visit->lane);
 
   std::set<Load*> awaited;
   for (const FragmentName& name : missed) {
     const auto found = loads_.find(name);
     if (found == loads_.end()) continue;
     Load& load = **awaited.insert(found->second.get()).first;
-    if (visit->priority < load.priority) queued_loads_.emplace(visit->priority, found->second);
-    load.priority = std::min(load.priority, visit->priority);
+    if (load.lanes.insert(visit->lane).second && !load.pieces.empty())
+      queued_loads_.push(visit->lane, found->second);
   }
   if (awaited.empty()) return done(true);
   const auto wait =
@@ -158,8 +158,8 @@ std::vector<DiskPiece> DiskStore::pieces_of(const Fragments& buffers) {
   return pieces;
 }
 
-void DiskStore::queue_load(Fragments buffers, wire::Priority priority) {
-  const auto load = std::make_shared<Load>(Load{std::move(buffers), priority});
+void DiskStore::queue_load(Fragments buffers, Lane lane) {
+  const auto load = std::make_shared<Load>(Load{std::move(buffers), {lane}});
   load->pieces = pieces_of(load->fragments);
   for (const auto& [name, buffer] : load->fragments) {
     loads_[name] = load;
@@ -167,7 +167,7 @@ void DiskStore::queue_load(Fragments buffers, wire::Priority priority) {
     if (Cache::is_a_buffer(buffer)) runtime_.counters.add("disk.cache_misses");
   }
   bytes_to_read_ += load->bytes;
-  queued_loads_.emplace(priority, load);
+  queued_loads_.push(lane, load);
   begin_loads();
 }
 
@@ -177,7 +177,9 @@ void DiskStore::begin_loads() {
                                 ? kReadingBesideCommitsBytes
                                 : kReadingAloneBytes;
   while (!queued_loads_.empty() && bytes_being_read_ < most_bytes) {
-    const std::shared_ptr<Load> load = queued_loads_.extract(queued_loads_.begin()).mapped();
+    const std::shared_ptr<Load> load = queued_loads_.pop([](const std::shared_ptr<Load>& next) {
+      return next->pieces.empty() ? 0 : std::max<uint64_t>(next->bytes, kLeastBytesOfARead);
+    });
     if (load->pieces.empty()) continue;
     bytes_being_read_ += load->bytes;
     const auto began = loads_began_at_.insert(now);
@@ -209,7 +211,7 @@ void DiskStore::end_load(Load& load, bool has_read_all) {
     }
     if (!passes_or_goes(name, bytes)) return true;
     if (!Cache::is_a_buffer(bytes)) return false;  // It is the scrubber's.
-    if (load.priority >= wire::RESUME_BULK) {
+    if (*load.lanes.begin() > Lane::kWorking) {
       cache_.keep_in_passing(name, bytes);
     } else if (const auto known = header(name.holding, name.record)) {
       keep_in_cache(name, bytes, *known);

@@ -1,6 +1,8 @@
 // The timeouts and thresholds of a node's disk.
 #pragma once
 
+#include <array>
+
 #include "base/runtime.h"
 
 namespace shardkeep::disk {
@@ -46,6 +48,11 @@ inline constexpr size_t kMaxIndexBytesInUse = 128 * kMiB;
 inline constexpr size_t kReadingBesideCommitsBytes = 512 * kKiB;
 inline constexpr size_t kReadingAloneBytes = 8 * kReadingBesideCommitsBytes;
 inline constexpr Duration kCommitsExpectedFor = 1s;
+// The weights by which busy lanes share a disk, in the order of read_queue.h. Blocks without a
+// margin get two thirds of it beside streams, and a fifth beside critical reads.
+inline constexpr std::array<uint64_t, 10> kLaneWeights{64, 32, 16, 16, 8, 4, 2, 2, 2, 1};
+// A smaller read counts as this much, since it takes a device about as long.
+inline constexpr uint64_t kLeastBytesOfARead = 16 * kKiB;
 // The scrubber passes over fragments while so much waits to be read.
 inline constexpr size_t kMaxBytesBeforeScrub = 32 * kMiB;
 // A failing read can occupy a device for long, so fragments that had one are tried again slowly.
