@@ -141,6 +141,7 @@ GONE = Search("forgotten nodes start again beside a recovery", "gone.pml", {})
 RECOVERY = Search("a session whose end is lost is recovered", "recovery.pml", {})
 TWO_ATTEMPTS = Search("a roll took two attempts", "recovery.pml", {"TWO_ATTEMPTS": 1})
 DROPS = Search("extents are dropped around a gap and a recovery", "dropping.pml", {})
+COPIES = Search("two copies of one owner write, withdraw and roll", "copies.pml", {})
 ROLLBACK = Search("etcd is rolled back, and the cluster enters a new epoch", "rollback.pml", {})
 UNDO = Search("nodes free around a rollback of etcd", "undoing.pml", {})
 PUBLISH = Search("an extent is published while its nodes reboot", "publishing.pml", {})
@@ -160,6 +161,7 @@ QUICK = [
     RECOVERY,
     TWO_ATTEMPTS,
     DROPS,
+    COPIES,
     ROLLBACK,
     UNDO,
     DRAFTS,
@@ -266,6 +268,8 @@ PLANTED = [
     DROPS.planted("BUG_DROPS_A_GAP_THAT_HIDES_A_BLOCK", "a gap that hides a block is dropped"),
     DROPS.planted("BUG_A_GAP_HAS_WRITTEN_NOTHING", "a gap is dropped before the next roll"),
     DROPS.planted("BUG_DROP_IGNORES_RECOVERIES", "a drop from before a recovery applies after it"),
+    COPIES.planted("BUG_FREES_AT_ONCE", "a copy of the owner frees a record before a new ballot"),
+    COPIES.planted("BUG_CLOSES_UNDER_THE_OLD_BALLOT", "a copy of the owner rolls without a ballot"),
     ROLLBACK.planted("BUG_A_VOTE_OUTLIVES_THE_EPOCH", "a node keeps its votes over a rollback"),
     ROLLBACK.planted("BUG_THE_ANCHOR_COMES_FIRST", "a crash leaves old votes in the new epoch"),
     ROLLBACK.planted("BUG_OLD_MANIFESTS_ARE_SERVED", "a session opens on nodes that lag behind"),

@@ -95,6 +95,16 @@ void Client::accept_rollback(epoch::AcceptOptions options, Callback<epoch::Accep
   run(std::move(done), [&](auto end) { return epoch::accept_rollback(*context_, options, end); });
 }
 
+// A creator starts from the open extent's mark and lists nothing, so it is given the whole log.
+HandlePtr Client::copy_of(const Handle& owner) {
+  const auto copy = std::make_shared<Handle>(*context_);
+  const_cast<Log&>(copy->log()) = owner.log();
+  wire::SessionView view = owner.log().view();
+  *view.mutable_manifest()->mutable_extents()->rbegin()->mutable_mark() = owner.log().mark();
+  copy->start_as_creator(view, open_extent(view.manifest()));
+  return handles_.emplace_back(copy);
+}
+
 void Client::close(const HandlePtr& handle) {
   handle->close();
   std::erase(handles_, handle);

@@ -39,6 +39,8 @@ class Client {
   void drop(const Snapshot& snapshot, Duration timeout, Callback<Ok> done);
   // At its own seeds.
   void accept_rollback(epoch::AcceptOptions options, Callback<epoch::Acceptance> done);
+  // What a snapshot of an idle owner's machine would have of its handle.
+  HandlePtr copy_of(const Handle& owner);
   void close(const HandlePtr& handle);
 
   // Callbacks that are owed never run.

@@ -92,6 +92,9 @@ class ScriptedSession {
   // handle cannot be refreshed, that error is all there is.
   std::vector<std::string> blocks();
 
+  // This idle owner, as a snapshot of its machine has it once that runs as `client`.
+  ScriptedSession copy_to(Client& client) const { return {client, client.copy_of(handle())}; }
+
   Handle& handle() const;
   void close() { client_->close(handle_.lock()); }
   Client& client() const { return *client_; }

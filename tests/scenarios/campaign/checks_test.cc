@@ -165,6 +165,7 @@ TEST(Checks, HeadersThatForgivenFaultsHaveDestroyedStayExcusedAndNoOthers) {
   const auto erase_everywhere = [&](uint32_t number) {
     Request request;
     request.mutable_release()->add_abandoned()->set_number(number);
+    request.mutable_release()->set_overrules_below(UINT64_MAX);
     for (int slot = 0; slot < 3; ++slot) {
       *request.mutable_release()->mutable_slot() =
           slot_ref(open_extent(*c.s.manifest(kSession)), slot);

@@ -46,6 +46,7 @@ struct Life {
       Request request;
       wire::Release& release = *request.mutable_release();
       *release.mutable_slot() = slot_ref(extent, slot);
+      release.set_overrules_below(UINT64_MAX);
       for (uint32_t number = 0; number < kRecords; ++number) {
         (with_headers ? release.add_abandoned() : release.add_superseded())->set_number(number);
       }
@@ -318,6 +319,7 @@ TEST(AfterALoss, AReaderStopsWaitingForHoldersWhoseHeadersNoLinkPlacesInTheLog) 
   ASSERT_TRUE(b.append("has the link").ok());
   s.wait(1s);
   Request erase;
+  erase.mutable_release()->set_overrules_below(UINT64_MAX);
   *erase.mutable_release()->add_abandoned() =
       record_ref({1, Ballot{b.handle().log().mark().ballot()}});
   b.client().crash();

@@ -102,6 +102,22 @@ TEST_F(FinalLoss, APutThatArrivesAfterTheVerdictBringsNothingBack) {
   EXPECT_EQ(read(), "lost");
 }
 
+// The slot's own mark would keep that Put out too.
+TEST_F(FinalLoss, NorDoesOneAtASlotThatHasMissedTheMark) {
+  steer([](wire::Steer& to) { to.set_paused(true); });
+  const GatePtr no_marks = s.hold(requests(Request::kAccept) & to(holders[0]->host()));
+  GatePtr straggler = s.hold(requests(Request::kPut) & to(holders[0]->host()));
+  ASSERT_TRUE(owner.append("a0").ok());
+  ASSERT_FALSE(straggler->held().empty());
+  const GatePtr no_rolls = s.hold(requests(Request::kPromise) | closed_marks());
+  power_cycle({holders[1], holders[2], holders[3]});
+  s.wait(1s);
+  ASSERT_EQ(read(), "lost");
+  straggler.reset();
+  s.wait(1s);
+  EXPECT_EQ(read(), "lost");
+}
+
 TEST_F(FinalLoss, ForgottenNodesThatStartAgainBringNothingBack) {
   write();
   const std::vector<Node*> three(holders.begin(), holders.begin() + 3);

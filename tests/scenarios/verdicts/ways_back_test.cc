@@ -17,6 +17,7 @@ void drop_first_record(Scenario& s, const wire::Extent& extent, int slot,
   wire::Release& release = *request.mutable_release();
   *release.mutable_slot() = slot_ref(extent, slot);
   with_header ? release.add_abandoned() : release.add_superseded();
+  release.set_overrules_below(UINT64_MAX);
   holders_of(s, extent)[slot]->server().handle(request, {}, [](auto&&...) {});
 }
 

@@ -28,6 +28,8 @@ void release(RepairContext& ctx, const ExtentState& state, const NodeInventory& 
     if (contents.has_fragment(record)) *release.add_superseded() = record_ref(record.id);
   }
   if (release.abandoned().empty() && release.superseded().empty()) return;
+  // A recovery may have sealed the extent without its highest mark.
+  release.set_overrules_below(state.mark.closed() ? UINT64_MAX : state.mark.ballot());
   release.mutable_slot()->set_extent(raw(state.id));
   release.mutable_slot()->set_slot(contents.slot);
   ctx.peer(contents.node).tell(request);

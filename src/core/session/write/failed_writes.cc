@@ -88,20 +88,19 @@ void Writer::fail_queued(size_t first, const Error& error) {
   queue_.resize(first);
 }
 
-// The caller must ensure that no mark can ever include them. Earlier records that share a scatter
-// with them stop too, and are sent again under the next ballot.
+// No mark of this handle may ever include them. Earlier records that share a scatter with them stop
+// too, and are sent again under the next ballot.
 void Writer::drop_records_from(size_t first) {
-  if (first == records_.size()) return;
-  const ExtentId extent = records_.back().extent;
-  std::vector<RecordId> dropped;
   for (; records_.size() > first; plans_.pop_back(), records_.pop_back()) {
-    check(records_.back().extent == extent, "the records in flight are of one extent");
-    if (records_.size() <= sent_) dropped.push_back(id_of(records_.back().plan.header));
+    const Record& last = records_.back();
+    check(withdrawn_.empty() || last.extent == withdrawn_from_,
+          "the records in flight are of one extent");
+    withdrawn_from_ = last.extent;
+    if (records_.size() <= sent_) withdrawn_.push_back(id_of(last.plan.header));
     leave_pipeline(records_.back());
   }
   sent_ = std::min(sent_, first);
   stored_ = std::min(stored_, first);
-  release_abandoned(context_.peers, log_, extent, dropped);
 }
 
 // Fails the stuck write. Housekeeping is abandoned too, because it must not block a truncation,

@@ -59,8 +59,12 @@ void Releaser::flush() {
 
 void release_abandoned(Peers& peers, const Log& log, ExtentId extent,
                        const std::vector<RecordId>& records) {
+  const wire::Extent* found = find_extent(log.manifest(), extent);
+  if (!found) return;
+  const wire::Mark& chosen = found->mark().closed() ? found->mark() : log.mark();
   wire::Request request;
   for (const RecordId record : records) {
+    request.mutable_release()->set_overrules_below(chosen.ballot());
     check(!log.includes(extent, record), "a record of the log is not abandoned");
     *request.mutable_release()->add_abandoned() = record_ref(record);
     if (request.release().abandoned_size() < kMaxRecordsPerRelease) continue;

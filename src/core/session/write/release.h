@@ -27,7 +27,7 @@ class Releaser {
   Pending pause_;
 };
 
-// Frees withdrawn records. The caller must ensure that no mark can ever include them.
+// Frees withdrawn records. The log must have gone on without them, in a later ballot or extent.
 void release_abandoned(Peers& peers, const Log& log, ExtentId extent,
                        const std::vector<RecordId>& records);
 

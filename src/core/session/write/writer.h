@@ -138,6 +138,10 @@ class Writer : Owner::Listener {
   std::deque<Write> queue_;
   std::deque<Record> records_;
   PlansInFlight plans_;  // Theirs.
+  // They are freed only once the owner is open again. Until then, a copy of this handle may put
+  // records of the same names into the log (R29).
+  std::vector<RecordId> withdrawn_;
+  ExtentId withdrawn_from_{};
   // So many of the first records have entered the pipeline, and are on their slots.
   size_t sent_ = 0;
   size_t stored_ = 0;
