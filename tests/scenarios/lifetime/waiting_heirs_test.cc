@@ -200,6 +200,16 @@ TEST_F(SilentHeir, OfALostSessionIsNotRemovedAsLost) {
   EXPECT_EQ(seen(s), "bulk");
 }
 
+TEST_F(SilentHeir, ThatLosesABlockReplacesNoSessionThatCanBeRecovered) {
+  power_cycle({holders.end() - 7, holders.end()});
+  for (Node* node : off) node->power_off();
+  for (Node* node : off) node->power_on();
+  s.wait(5min);
+  ASSERT_TRUE(s.manifest(kName).has_value());
+  EXPECT_EQ(s.manifest(kName)->id(), owner.handle().log().manifest().id());
+  EXPECT_EQ(s.manifest(kName)->heir(), 0);
+}
+
 // The snapshot is from before the replacement took effect, which one node has missed.
 TEST_F(SilentHeir, KeepsTheNameAfterARollbackIfItHasLostBlocksSinceItGotIt) {
   const Revision snapshot = s.etcd().keys().revision();
