@@ -1,4 +1,4 @@
-// All nodes fail just after a create, and etcd is then rolled back under its old id.
+// All nodes fail just after a create, and an old copy of etcd's folder is then put back.
 #include "core/store/storage.h"
 #include "tests/bugs/known_bug.h"
 #include "tests/scenarios/rollback.h"
@@ -23,12 +23,12 @@ size_t keepers_after_a_rollback(bool are_told) {
       s.nodes(), [](Node& node) { return node.server().store().sessions().contains(kName); });
 }
 
-TEST(RollbackUnderTheOldId, FreesNoSessionThatTheNodesHaveNotHeardOf) {
+TEST(CopiedFolderOfEtcd, FreesNoSessionThatTheNodesHaveNotHeardOf) {
   KNOWN_BUG("L1130", "keepers_after_a_rollback");
   EXPECT_EQ(keepers_after_a_rollback(false), 14);
 }
 
-TEST(RollbackUnderTheOldId, ControlFreesNoSessionThatTheNodesHaveHeardOf) {
+TEST(CopiedFolderOfEtcd, ControlFreesNoSessionThatTheNodesHaveHeardOf) {
   EXPECT_EQ(keepers_after_a_rollback(true), 14);
 }
 

@@ -37,7 +37,7 @@ class Catalog::Accepting : public Operation {
     if (const uint32_t version = wire_version_in(reply.pages[0]); version > kWireVersion)
       return finish(done_, other_wire_version(version));
     const EpochRecord found = epoch_in(reply.pages[0]);
-    if (!is_over(found, reply.cluster_id)) {
+    if (!is_over(found, reply.cluster_id) && !is_from_a_snapshot(reply.pages[0], reply)) {
       wire::Accepted accepted;
       accepted.set_epoch(found.number);
       accepted.set_has_begun_it(has_found_it_over_);
