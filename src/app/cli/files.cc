@@ -202,22 +202,14 @@ CreateOptions options_of_a_replacement(Client& client, const std::string& name,
           .forkable = options.forkable};
 }
 
-// A time to live that was lifted during the upload must not come back, and delete the new session.
-Status follow_ttl(Client& client, const std::string& name, Session& draft) {
-  const auto old = open_for_its_options(client, name);
-  if (!old) return old.is(ErrorCode::kNotFound) ? Status(Ok{}) : old.error();
-  if (old->options().ttl == draft.options().ttl) return Ok{};
-  return draft.set_ttl(old->options().ttl);
-}
-
 void replace_with_file(Client& client, const std::string& name, const Input& input,
                        const PutOptions& options) {
   auto draft = client.create(name, options_of_a_replacement(client, name, options));
-  auto bytes = draft ? upload(input.stream.get(), input.bytes, *draft, options) : draft.error();
-  if (bytes && !options.ttl) {
-    if (const Status same = follow_ttl(client, name, *draft); !same) bytes = same.error();
-  }
-  const Status published = bytes ? draft->publish({.replace = true}) : bytes.error();
+  const auto bytes =
+      draft ? upload(input.stream.get(), input.bytes, *draft, options) : draft.error();
+  // A time to live that was lifted meanwhile must not come back, and delete the new session.
+  const Status published =
+      bytes ? draft->publish({.replace = true, .keep_ttl = !options.ttl}) : bytes.error();
   if (!published) {
     if (draft) std::ignore = draft->discard();  // Otherwise its steward does.
     const bool is_in_doubt = published.is(ErrorCode::kInDoubt);

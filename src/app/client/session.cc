@@ -348,7 +348,7 @@ Call Session::publish_async(PublishOptions options, Callback<Ok> done) {
   const Change barrier = Joining(*impl_, options.pipeline)({.kind = Kind::kNothing});
   return launch(impl_, "publish", options.timeout, std::move(done),
                 [barrier, options](Handle& handle, Duration limit, auto end) {
-                  handle.publish(barrier, options.replace, limit, std::move(end));
+                  handle.publish(barrier, options.replace, limit, std::move(end), options.keep_ttl);
                 });
 }
 

@@ -17,8 +17,9 @@ namespace shardkeep {
 // draft with a block that cannot be read is not published. After kExists or kLost it has been
 // discarded. `on_progress` is that of check_wholeness. `on_named` gets the least generation that
 // has come with the name (R22).
-[[nodiscard]] Pending publish_draft(Context& context, const wire::SessionView& draft, bool replaces,
-                                    Duration timeout, std::function<void()> on_progress,
+[[nodiscard]] Pending publish_draft(Context& context, const wire::SessionView& draft,
+                                    const PublishOptions& options, Duration timeout,
+                                    std::function<void()> on_progress,
                                     std::function<void(uint64_t)> on_named, Doubt& doubt,
                                     Callback<Ok> done);
 

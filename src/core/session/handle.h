@@ -51,7 +51,8 @@ class Handle {
   void set_ttl(std::chrono::milliseconds ttl, Duration timeout, Callback<Ok> done);
   void release(Duration timeout, Callback<Ok> done);
   // For a draft. `barrier` is an empty change, by which it waits for the writes ahead of it.
-  void publish(Change barrier, bool replaces, Duration timeout, Callback<Ok> done);
+  void publish(Change barrier, bool replaces, Duration timeout, Callback<Ok> done,
+               bool keeps_ttl = false);
   void discard(Duration timeout, Callback<Ok> done);
   // Only the label and `keep_last` of the options count. An owner waits behind `barrier`.
   void snapshot(const SnapshotOptions& options, Duration timeout, Callback<Snapshot> done,
@@ -144,6 +145,7 @@ class Handle {
   Pending listing_again_;
   std::unique_ptr<EarlyHold> salvaged_version_;
   Pending keeping_draft_;
+  bool may_lack_its_ttl_ = false;       // A publication may have changed it in etcd.
   bool is_an_unoffered_draft_ = false;  // It has created one, and has never tried to publish it.
   bool has_got_its_name_ = false;       // As a draft.
   Pending lending_log_;

@@ -1,6 +1,8 @@
 #include "core/session/write/ttl_setter.h"
 
 #include "core/paxos/ttl.h"
+#include "core/session/replacement.h"
+#include "wire/draft.h"
 
 namespace shardkeep {
 namespace {
@@ -44,12 +46,19 @@ Pending TtlSetter::copy(Callback<Ok> done) {
     copy.set_session_id(log_.manifest().id());
     copy.set_recoveries(log_.manifest().recoveries());
     *copy.mutable_ttl() = ttl_of(log_.manifest(), log_.mark());
-    step = context_.catalog_client.ask(std::move(request), [this, done](const wire::Reply& reply) {
-      if (!reply.has_view()) return done(error_of(reply));
-      const bool is_recovered =
-          reply.view().manifest().recoveries() != log_.manifest().recoveries();
-      done(is_recovered ? Status(recovered_error()) : Ok{});
-    });
+    step = context_.catalog_client.ask(
+        std::move(request), [this, &step, done](const wire::Reply& reply) {
+          if (!reply.has_view()) return done(error_of(reply));
+          const bool is_recovered =
+              reply.view().manifest().recoveries() != log_.manifest().recoveries();
+          if (is_recovered) return done(recovered_error());
+          if (!is_heir_due(reply.view().manifest(), log_.mark())) return done(Ok{});
+          // The heir may have taken over the old time, so the new one counts only without it (R20).
+          const auto on_settled = [this, &step, done](const Status& settled) {
+            settled ? void(step = this->copy(done)) : done(settled);
+          };
+          step = settle_replacement(context_, reply.view().manifest(), on_settled);
+        });
   });
   return steps;
 }
