@@ -49,7 +49,7 @@ TEST_F(Receipts, AnAppendThatIsShortOfAFragmentStillGetsItWithinSeconds) {
 
 TEST_F(Receipts, AHedgedAppendIsStillTrimmedWithinSeconds) {
   ScriptedSession owner = settled();
-  GatePtr gate = cluster().network().hold(requests(Request::kPut) & to(holders("s")[3]->host()));
+  GatePtr gate = cluster().network().hold(replies(Request::kPut) & from(holders("s")[3]->host()));
   ASSERT_TRUE(owner.append(text_of("x")).ok());
   gate = nullptr;
   run_for(10ms);
