@@ -1,7 +1,6 @@
 #include "core/session/write/ttl_setter.h"
 
 #include "core/paxos/ttl.h"
-#include "core/session/replacement.h"
 #include "wire/draft.h"
 
 namespace shardkeep {
@@ -13,10 +12,11 @@ struct TtlSteps : Operation {
 
 }  // namespace
 
-TtlSetter::TtlSetter(Context& context, const Log& log, Owner& owner)
+TtlSetter::TtlSetter(Context& context, const Log& log, Owner& owner, Settle settle)
     : context_(context),
       log_(log),
       owner_(owner),
+      settle_(std::move(settle)),
       copies_(context.runtime.clock, [this](auto done) { return copy(std::move(done)); }) {
   if (log.mark().ttl().serial() > log.manifest().ttl_serial()) copies_.kick();
 }
@@ -57,7 +57,7 @@ Pending TtlSetter::copy(Callback<Ok> done) {
           const auto on_settled = [this, &step, done](const Status& settled) {
             settled ? void(step = this->copy(done)) : done(settled);
           };
-          step = settle_replacement(context_, reply.view().manifest(), on_settled);
+          step = settle_(reply.view().manifest(), on_settled);
         });
   });
   return steps;
