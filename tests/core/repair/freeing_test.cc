@@ -35,7 +35,7 @@ TEST_F(Freeing, BlocksThatLeaveTheWindowAreTrimmedWithinSecondsWithoutListingEve
 TEST_F(Freeing, AHedgedWriteIsTrimmedToItsN) {
   start();
   ScriptedSession owner = fill("s", 0, 0);
-  GatePtr gate = cluster().network().hold(requests(Request::kPut) & to(holders("s")[3]->host()));
+  GatePtr gate = cluster().network().hold(replies(Request::kPut) & from(holders("s")[3]->host()));
   ASSERT_TRUE(owner.append(text_of("x")).ok());
   gate = nullptr;
   // A pass that is due anyway may trim it at once.
