@@ -20,9 +20,9 @@ extern "C" [[gnu::visibility("default")]] int pthread_join(pthread_t thread, voi
 
 namespace {
 
-// Never freed, because calls use them to the end.
-shardkeep::Client* kept_client = nullptr;
-std::vector<std::byte>* kept_data = nullptr;
+// Never freed. They are volatile so that the compiler keeps them for LeakSanitizer to find.
+shardkeep::Client* volatile kept_client = nullptr;
+std::vector<std::byte>* volatile kept_data = nullptr;
 
 }  // namespace
 
