@@ -42,6 +42,12 @@ def install(shell, release, nodes):
         node["command"][0] = shell.program
 
 
+def prepare(shell, name, data):
+    """The earlier release stores a session and reads it back, so its own faults show as such."""
+    shell.run("put", name, "-", "--critical", stdin=data)
+    assert shell.run("get", name) == data, "the earlier release has not stored it"
+
+
 def is_unlocked(arena):
     with open(arena, "rb") as file:
         try:
@@ -74,6 +80,13 @@ def upgrade(shell, nodes):
     name_the_cluster(shell, nodes[0])
     kept = [each["counters"].get("server.kept_incarnations") for each in shell.status()["nodes"]]
     assert kept == [1] * len(nodes)
+
+
+def status_with_etcd(shell):
+    """While one of etcd's flushes takes seconds, `status` rightly has an alarm for that."""
+    reports = []
+    shell.until(lambda: reports.append(shell.status()) or reports[-1]["catalog"] == "available")
+    return reports[-1]
 
 
 def cut_the_power(shell, nodes):

@@ -3,7 +3,7 @@
 import signal
 
 import pytest
-from releases import LAST, NEW, V0_3, cut_the_power, from_each, install, program_of
+from releases import LAST, NEW, V0_3, cut_the_power, from_each, install, prepare, program_of
 
 NAMES = [f"s{i}" for i in range(3)]
 
@@ -15,7 +15,7 @@ def test_a_session_that_was_left_halfway_is_recovered_whole(shell, release, rebo
     shell.program = program_of(release)
     nodes = shell.up_small("--disk", "48MiB")["nodes"]
     for name in NAMES:
-        shell.run("put", name, "-", "--critical", stdin=name.encode() * 100_000)
+        prepare(shell, name, name.encode() * 100_000)
     shell.stop_all(nodes[rebooted:], signal.SIGKILL)
     shell.power_off(nodes[:rebooted])
     for node in nodes[:rebooted]:

@@ -21,6 +21,7 @@ def test_an_old_session_has_generation_one_and_can_be_claimed(shell, release):
     nodes = shell.up_small()["nodes"]
     for block in (b"a", b"b"):
         shell.run("put", "s", "-", "--critical", stdin=block)
+    assert shell.run("get", "s") == b"ab"
     upgrade(shell, nodes)
     said = subprocess.check_output([PYTHON, "-c", CLAIM], env=shell.env, text=True)
     assert said.splitlines() == ["None 1 b'b' s new 2", "True"]

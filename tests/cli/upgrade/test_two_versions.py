@@ -15,8 +15,10 @@ from releases import (
     from_each,
     install,
     name_the_cluster,
+    prepare,
     program_of,
     restore_etcd,
+    status_with_etcd,
     take_snapshot,
     upgrade,
     with_and_without_disks,
@@ -31,7 +33,7 @@ def start(shell, release, *flags):
     shell.program = program_of(release)
     cluster = shell.up_small(*flags)
     shell.env["SHARDKEEP_CLUSTER"] = "shardkeep"
-    shell.run("put", "kept", "-", "--critical", stdin=b"from before")
+    prepare(shell, "kept", b"from before")
     return cluster["nodes"], cluster["etcd"][0]
 
 
@@ -154,7 +156,7 @@ def test_a_node_that_was_left_running_can_change_nothing(shell, release):
     shell.start_nodes([left])
     shell.until_ready(nodes)
     assert shell.run("get", "kept") == b"from before"
-    assert shell.status()["alarms"] == []
+    assert status_with_etcd(shell)["alarms"] == []
 
 
 @pytest.mark.parametrize(
