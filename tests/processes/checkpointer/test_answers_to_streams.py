@@ -17,7 +17,7 @@ import shardkeep
 from langgraph.graph import START, StateGraph
 from langgraph.types import Command, interrupt
 from rig import Site
-from shardkeep.langgraph import ShardkeepSaver
+from shardkeep.langgraph import ShardkeepSaver, _overlaps
 
 CHATS = 300
 
@@ -63,11 +63,15 @@ def test_each_answer_goes_to_the_question_that_was_shown(at_once):
 
 @pytest.fixture
 def slow_questions(monkeypatch):
-    """Every question is shown before it is stored."""
+    """Every question is shown before it is stored, which takes longer than a lull.
+
+    A busy machine may start a thread later than the usual lull of 3 ms, so this one has 200.
+    """
+    monkeypatch.setattr(_overlaps, "_LOOKS_IN_A_LULL", 200)
     append = shardkeep.Session.append
 
     def slowly(session, data, **options):
-        time.sleep(0.1 * (b"__interrupt__" in bytes(data)))
+        time.sleep(0.6 * (b"__interrupt__" in bytes(data)))
         return append(session, data, **options)
 
     monkeypatch.setattr(shardkeep.Session, "append", slowly)

@@ -29,12 +29,18 @@ def client(cluster):
 
 
 def answers(client, nodes, late):
-    """The save of each question that matches `late` reaches the saver after the lull."""
+    """The save of each question that matches `late` reaches the saver after the lull.
+
+    The first question is stored before it is answered, since only the lull would cover that one.
+    """
+    has_a_question = threading.Event()
 
     class LateSaver(ShardkeepSaver):
         def put_writes(self, config, writes, *rest, **named):
             time.sleep(0.5 * bool(re.search(f"value='{late}'", repr(writes))))
             super().put_writes(config, writes, *rest, **named)
+            if writes[0][0] == "__interrupt__":
+                has_a_question.set()
 
     graph, thread = chain(**nodes).compile(LateSaver(client)), new_thread()
     given, streams = {"log": []}, []
@@ -44,6 +50,7 @@ def answers(client, nodes, late):
             event["__interrupt__"][0].value for event in streams[-1] if "__interrupt__" in event
         )
         given = next((Command(resume=question.upper()) for question in shown), None)
+        assert has_a_question.wait(120)
     for stream in streams:
         with suppress(Fenced), closing(stream):
             list(stream)

@@ -245,6 +245,16 @@ def test_one_of_several_tools_may_change_an_argument_in_place(saver, is_wrapped,
     assert race.got == {("look", "to look"), ("pay", "to pay")}
 
 
+def test_an_answer_goes_to_whichever_blocking_tool_asks_first(saver):
+    """That is LangGraph's own fault, and the reason why these tests force the order of their tools."""
+    race = Race()
+    chat = Chat(saver, ToolNode([tool_of(race.ask)]), False, True)
+    race.order += ["look", "pay"]
+    assert chat.begin("look", "pay") == ["look"]
+    race.order += ["pay", "look"]
+    assert (chat.answer("to look"), race.got) == (["look"], {("pay", "to look")})
+
+
 @ASYNC
 @pytest.mark.parametrize("wrapper", ["fallbacks", "config", "both"])
 def test_a_wrapped_tool_node_is_like_a_bare_one(saver, wrapper, is_async):
