@@ -20,6 +20,7 @@ from .recording_client import RecordingClient
 
 PROGRAM = Path(shardkeep.__file__).parent / "bin" / "shardkeep"
 ARENA_LABEL_BYTES = 64
+ARENA_MAGIC = b"SKPARENA"
 
 
 class Process:
@@ -62,6 +63,14 @@ class Process:
 
 def has_arena(node: Process) -> bool:
     return os.path.exists(node.arena) and os.path.getsize(node.arena) > 0
+
+
+def has_label(node: Process) -> bool:
+    """A node takes an arena without one for another program's, unless it is all zeros."""
+    if not has_arena(node):
+        return False
+    with open(node.arena, "rb") as arena:
+        return arena.read(len(ARENA_MAGIC)) == ARENA_MAGIC
 
 
 class Cluster:
@@ -171,7 +180,7 @@ class Cluster:
     def corrupt(self, node: Process) -> None:
         """Flips bytes where docs/internals/arena.md has the fragments, and a few in the table."""
         deadline = time.monotonic() + 60
-        while not has_arena(node) and time.monotonic() < deadline:  # It has only just been started.
+        while not has_label(node) and time.monotonic() < deadline:  # It has only just been started.
             time.sleep(0.05)
         self.record.note("fault", what="corrupt", to=[node.name])
         with open(node.arena, "r+b", buffering=0) as arena:

@@ -26,4 +26,4 @@ def submit_late(pool: Any, job: Any, /, *arguments: Any, **options: Any) -> Futu
 
 def pytest_configure() -> None:
     sys.setswitchinterval(1e-4)
-    ThreadPoolExecutor.submit = submit_late  # type: ignore[method-assign, assignment]
+    ThreadPoolExecutor.submit = submit_late  # type: ignore[method-assign]
