@@ -8,4 +8,5 @@ An independent test of what shardkeep assumes of its surroundings, by a model, f
 
 **What it cost.** A damaged index is opened twice.
 
-**Test.** `test_sessions_come_back_once_the_error_has_passed`, which needs no tracer: a link to itself fails a `stat`, and one to `/proc/self/mem` a read.
+**Test.** `test_sessions_come_back_once_the_error_has_passed`, which needs no tracer. A table that is a link to itself was tried first, and passed without the fix, since its `open` fails too.
+With strace, EIO in each of the 183 calls that touch the files of a start lost nothing, and never ended the node for good.
