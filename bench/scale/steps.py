@@ -111,7 +111,7 @@ class Steps:
     def admin(self) -> Result:
         """Times `status`, `ok-to-stop` and `ls`."""
         took: Result = {}
-        for words in (["status"], ["ok-to-stop", "n2"], ["ls"]):
+        for words in (["status"], ["ok-to-stop", "n2", "--only-ask"], ["ls"]):
             began = time.monotonic()
             with self.cluster.command(*words) as running:
                 assert running.stdout

@@ -38,9 +38,10 @@ bool Operator::forget(const std::string& node) {
   return ask_any_node(request).status() == wire::Reply::OK;
 }
 
-bool Operator::is_ok_to_stop(const std::string& name) {
+bool Operator::is_ok_to_stop(const std::string& name, bool holds_place) {
   wire::Request request;
   request.mutable_ok_to_stop()->set_name(name);
+  request.mutable_ok_to_stop()->set_holds_place(holds_place);
   const wire::Reply reply = ask_any_node(request);
   return reply.has_safety() && repair::is_safe(reply.safety());
 }

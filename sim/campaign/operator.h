@@ -18,7 +18,7 @@ class Operator {
 
   // These run the world until they have an answer.
   bool forget(const std::string& node);
-  bool is_ok_to_stop(const std::string& name);
+  bool is_ok_to_stop(const std::string& name, bool holds_place = false);
   // Whether `shardkeep status` says that this drained node or rack is empty.
   bool is_called_empty(const std::string& name);
 

@@ -57,7 +57,14 @@ PARTS = {
         *("rebuilder", "repair_tasks", "manifest_changes", "trim", "balance", "zones", "helpers"),
         *("clearance", "notices"),
     },
-    "core/repair/steward": {"steward", "safety", "readiness", "remains_watch", "stand_in"},
+    "core/repair/steward": {
+        "steward",
+        "safety",
+        "readiness",
+        "places",
+        "remains_watch",
+        "stand_in",
+    },
     "core/repair/eviction": {"evictor", "draft_sweeper"},
 }
 

@@ -6,7 +6,7 @@ An independent test of what shardkeep assumes of its surroundings, by a model, f
 
 **The fix.** A node that stops there puts its witness into a System V message queue, which the setting does not touch. Every start takes the message out before the arena changes, so it cannot vouch for an old copy later.
 
-**What is left.** A process that is killed parks nothing. It loses its votes, as in a reboot, but keeps its fragments. So a node without a disk raises an alarm while the setting is on.
+**Still open: L4111.** A process that is killed parks nothing. It loses its votes, as in a reboot, but keeps its fragments. So a node without a disk raises an alarm while the setting is on.
 
 | Option | Why not |
 |---|---|

@@ -9,4 +9,6 @@ Together with each node's own check, that shows that all accept each other's cer
 
 **What it cost.** No node may stop while a new `ca.pem` is being copied, except those that differ.
 
+Such a refusal took 8.5 s, as did those for keys and clocks: with no member to ask again, the survey waited out four empty rounds. It now ends at once.
+
 **Test.** `test_nodes_do_not_count_on_one_that_has_missed_a_new_authority`.

@@ -11,7 +11,9 @@
 #include "core/membership/tuning.h"
 #include "core/placement/code.h"
 #include "core/placement/topology.h"
+#include "core/repair/steward/places.h"
 #include "core/repair/steward/safety.h"
+#include "core/repair/tuning.h"
 #include "core/session/context/catalog_client.h"
 
 namespace shardkeep::cli {
@@ -207,7 +209,7 @@ void run_forget(const ClientOptions& cluster, const std::vector<std::string>& na
   fmt::print(stderr, "Their data is given up for good: they erase it if they start again.\n");
 }
 
-void run_ok_to_stop(const ClientOptions& cluster, const std::string& name) {
+void run_ok_to_stop(const ClientOptions& cluster, const std::string& name, bool only_asks) {
   EventLoop loop(or_throw(find_credentials(cluster)));
   const wire::Members members = list_members(loop, cluster);
   const auto is_meant = [&](const auto& entry) {
@@ -216,11 +218,12 @@ void run_ok_to_stop(const ClientOptions& cluster, const std::string& name) {
   if (std::ranges::none_of(members.entries(), is_meant)) throw no_such_name();
 
   wire::Safety safety;
-  const Pending survey = repair::survey_safety(loop.runtime(), loop.transport(), members, name,
-                                               [&](wire::Safety result) {
-                                                 safety = std::move(result);
-                                                 loop.stop();
-                                               });
+  const auto ask = only_asks ? repair::survey_safety : repair::ask_for_a_place;
+  const Pending survey =
+      ask(loop.runtime(), loop.transport(), members, name, [&](wire::Safety result) {
+        safety = std::move(result);
+        loop.stop();
+      });
   loop.run();
   if (!repair::is_safe(safety)) {
     fmt::print("{}\n", repair::why_not_safe(safety, /*with_names=*/true));
@@ -228,6 +231,9 @@ void run_ok_to_stop(const ClientOptions& cluster, const std::string& name) {
     throw FatalError(ErrorCode::kUnavailable, "it is not safe to stop " + name + " now");
   }
   fmt::print("{} may be stopped: every session that it holds is whole\n", name);
+  if (only_asks) return;
+  fmt::print("Stop it within {} minutes, or ask again. No other rack gets a yes meanwhile.\n",
+             repair::kPlaceIsHeldFor / 1min);
 }
 
 }  // namespace shardkeep::cli

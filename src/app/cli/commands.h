@@ -125,7 +125,7 @@ void run_admin(const ClientOptions& cluster, const wire::Steer& steer);
 void run_forget(const ClientOptions& cluster, const std::vector<std::string>& names);
 
 // Fails, with the reasons, unless it is safe to stop the node or rack of this name now.
-void run_ok_to_stop(const ClientOptions& cluster, const std::string& name);
+void run_ok_to_stop(const ClientOptions& cluster, const std::string& name, bool only_asks);
 
 // In accept_restore.cc. core/epoch/procedure.h explains the flags.
 struct AcceptFlags {

@@ -138,6 +138,7 @@ class Endpoints : public Operation {
   void ask_to_stop(const WebRequest& asked, const WebResponder& respond) {
     wire::Request request;
     request.mutable_ok_to_stop()->set_name(percent_decoded(asked.path.substr(kOkToStop.size())));
+    request.mutable_ok_to_stop()->set_holds_place(asked.query != "only-ask");
     node_.handle(request, {},
                  [respond, with_names = is_admin_(asked.token)](const wire::Reply& reply, auto&&) {
                    respond(permission(reply, with_names));

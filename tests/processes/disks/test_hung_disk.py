@@ -33,7 +33,7 @@ def test_nodes_may_stop_once_repair_has_emptied_a_hanging_disk(fault, tmp_path):
         )
 
         def refusals():
-            command = [rig.PROGRAM, "ok-to-stop", "--seeds", site.seeds]
+            command = [rig.PROGRAM, "ok-to-stop", "--only-ask", "--seeds", site.seeds]
             asked = [subprocess.run([*command, f"node-{i}"], capture_output=True) for i in (3, 5)]
             return [one.stdout for one in asked if one.returncode != 0]
 

@@ -226,7 +226,8 @@ def test_only_the_node_with_the_wrong_clock_may_be_stopped_until_that_is_set():
     with Secure(7000, racks=3) as site:
 
         def ok_to_stop(name):
-            return subprocess.run([PROGRAM, "ok-to-stop", name, "--seeds", site.seeds]).returncode
+            words = [PROGRAM, "ok-to-stop", name, "--only-ask", "--seeds", site.seeds]
+            return subprocess.run(words).returncode
 
         (site.dir / "offset").write_text("+2h")
         until(lambda: "ALARM   node-0: the clock" in site.status())

@@ -5,6 +5,7 @@ import os
 import shutil
 from pathlib import Path
 
+import pytest
 import rig
 
 
@@ -40,3 +41,12 @@ def test_a_witness_that_was_parked_does_not_vouch_for_an_old_copy_of_the_arena()
         assert "its votes no longer count" not in site.log(0)
         site.start(0, switches=["--replace"])
         assert "its votes no longer count" in site.log(0)
+
+
+@pytest.mark.known_bug("L4111", "outcomes.*Lost")
+def test_killing_every_node_loses_nothing_under_forced_removal():
+    with forced_site() as site:
+        names = rig.fill(site, 5)
+        site.kill(*site.racks)
+        site.start(*site.racks)
+        assert rig.outcomes(site, names) == {"ok": 5}

@@ -28,7 +28,8 @@ class TwoFolders(Rig):
         super()._spawn(name, *command)
 
     def may_stop(self, name):
-        return subprocess.run([PROGRAM, "ok-to-stop", name, "--seeds", self.seeds]).returncode == 0
+        words = [PROGRAM, "ok-to-stop", name, "--only-ask", "--seeds", self.seeds]
+        return subprocess.run(words).returncode == 0
 
 
 def verdict(site):

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/repair/context/stewardship.h"
+#include "core/repair/steward/places.h"
 #include "core/repair/steward/safety.h"
 #include "core/repair/tuning.h"
 #include "wire/reply.h"
@@ -69,12 +70,15 @@ void Readiness::handle(const wire::OkToStop& request, Responder respond) {
                             "no node or rack has that name; `shardkeep status` lists them"),
                    {});
   }
-  auto question = std::ranges::find(questions_, name, &Question::name);
+  const bool holds_place = request.holds_place() && !name.empty();
+  auto question = std::ranges::find_if(questions_, [&](const Question& other) {
+    return other.name == name && other.holds_place == holds_place;
+  });
   if (question == questions_.end() ? questions_.size() == kMaxSurveysWaiting
                                    : question->askers.size() == kMaxAskersOfASurvey) {
     return respond(reply_of(wire::Reply::UNAVAILABLE, "this node is busy; ask another"), {});
   }
-  if (question == questions_.end()) question = questions_.insert(question, {name, {}});
+  if (question == questions_.end()) question = questions_.insert(question, {name, holds_place, {}});
   question->askers.push_back(std::move(respond));
   if (!survey_) survey_next();
 }
@@ -91,7 +95,8 @@ void Readiness::survey_next() {
     for (const Responder& respond : askers) respond(reply, {});
     survey_ = runtime_.clock.after(kReadinessPause, [this] { survey_next(); });
   };
-  survey_ = survey_safety(runtime_, transport_, membership_.list(), question.name, on_sum);
+  const auto survey = question.holds_place ? ask_for_a_place : survey_safety;
+  survey_ = survey(runtime_, transport_, membership_.list(), question.name, on_sum);
 }
 
 }  // namespace shardkeep::repair

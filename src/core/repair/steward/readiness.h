@@ -29,6 +29,7 @@ class Readiness {
  private:
   struct Question {
     std::string name;
+    bool holds_place = false;
     std::vector<Responder> askers;
   };
 

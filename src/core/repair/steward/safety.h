@@ -35,13 +35,16 @@ namespace shardkeep::repair {
                                     std::function<void(wire::Safety)> done);
 
 bool is_safe(const wire::Safety& safety);
-// The same, but for lost blocks.
+// The same, but for lost blocks and for places.
 bool is_whole(const wire::Safety& safety);
 // Whether all sessions are accounted for, so that the margin holds.
 bool is_certain(const wire::Safety& safety);
 // Why it is not safe and what to do about it, in one line for each reason. Without `with_names`,
 // the sessions are only counted.
 std::string why_not_safe(const wire::Safety& safety, bool with_names);
+
+// Takes over the place that a part names, if it names one (places.h).
+void add_place(const wire::Safety& part, wire::Safety& sum);
 
 // The rest is for one member's answer.
 
