@@ -221,7 +221,8 @@ bool Maintenance::is_called_empty(const Batch& batch) {
 bool Maintenance::await_ok_to_stop(const Batch& batch) {
   if (!config_.asks_ok_to_stop) return true;
   return await_signal("it is not safe to stop " + batch.name(), [&](Duration limit) {
-    return convergence_.holds_within(limit, [&] { return operator_.is_ok_to_stop(batch.name()); });
+    return convergence_.holds_within(
+        limit, [&] { return operator_.is_ok_to_stop(batch.name(), /*holds_place=*/true); });
   });
 }
 
@@ -234,7 +235,8 @@ bool Maintenance::await_ready(const std::vector<Node*>& nodes) {
 }
 
 // Only a lack of memory may hold the operator up for good. A session that earlier faults have left
-// without a majority does so until its dead nodes are forgotten, which is the documented way out.
+// without a majority does so until its dead nodes are forgotten and it is deleted, which is the
+// documented way out.
 bool Maintenance::await_signal(const std::string& what, const std::function<bool(Duration)>& wait) {
   for (Duration waited{}; waited < kTimeToRepair; waited += kPatience) {
     if (wait(kPatience)) return !ctx_.verdict.failed();
@@ -243,6 +245,7 @@ bool Maintenance::await_signal(const std::string& what, const std::function<bool
         if (!node.is_up()) forget(node);
       }
       for (const std::string& name : std::exchange(former_names_, {})) forget(name);
+      mortals_.remove_the_lost();
       continue;
     }
     trace_.say("OPERATOR gives up, because {}", what);
