@@ -2,7 +2,7 @@
 // that a majority have no later one (R24).
 #pragma once
 
-#include "core/session/write/owner.h"
+#include "core/session/write/writer.h"
 
 namespace shardkeep {
 

@@ -1,4 +1,4 @@
-#include "core/session/write/looking.h"
+#include "core/session/looking.h"
 
 #include "core/paxos/mark.h"
 
