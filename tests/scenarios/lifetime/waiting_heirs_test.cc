@@ -200,14 +200,21 @@ TEST_F(SilentHeir, OfALostSessionIsNotRemovedAsLost) {
   EXPECT_EQ(seen(s), "bulk");
 }
 
+// The old session keeps its fragments, and loses its votes. Repair has seen it with an end, so it
+// is kept from cancelling the heir before a reader has come.
 TEST_F(SilentHeir, ThatLosesABlockReplacesNoSessionThatCanBeRecovered) {
-  power_cycle({holders.end() - 7, holders.end()});
+  GatePtr no_withdrawal = s.hold(requests(Request::kPublish));
+  for (Node* node : holders) restart_without_witness(*node);
   for (Node* node : off) node->power_off();
   for (Node* node : off) node->power_on();
+  s.wait(1s);
+  EXPECT_EQ(seen(s), "lost");
+  no_withdrawal.reset();
+  const Future<Recovery> recovered(s.world());
+  s.client("operator").recover(kName, {}, kScriptTimeout, recovered.callback());
+  ASSERT_TRUE(recovered.ok());
   s.wait(5min);
-  ASSERT_TRUE(s.manifest(kName).has_value());
-  EXPECT_EQ(s.manifest(kName)->id(), owner.handle().log().manifest().id());
-  EXPECT_EQ(s.manifest(kName)->heir(), 0);
+  EXPECT_EQ(seen(s), "old");
 }
 
 // The snapshot is from before the replacement took effect, which one node has missed.
