@@ -185,9 +185,13 @@ shardkeep_code shardkeep_extend(shardkeep_session* session, const void* data, si
 shardkeep_code shardkeep_write(shardkeep_session* session, uint32_t index, const void* data,
                                size_t size, const shardkeep_write_options* options,
                                shardkeep_error* error);
-// Keeps the first `blocks` blocks, and removes the rest.
+// Keeps the first `blocks` blocks, and removes the rest. Blocks that return to the critical window
+// need more parity. If repair has not added it in 10 s, the code is still SHARDKEEP_OK, but the
+// message begins with "unprotected". So it does after a commit. Other successes have no message.
 shardkeep_code shardkeep_truncate(shardkeep_session* session, uint32_t blocks,
                                   shardkeep_error* error);
+// Succeeds once the critical window has its parity.
+shardkeep_code shardkeep_await_protection(shardkeep_session* session, shardkeep_error* error);
 
 // Reads one block into the start of `into`.
 shardkeep_code shardkeep_read(shardkeep_session* session, uint32_t index, void* into,

@@ -323,7 +323,13 @@ components:
         application/json:
           schema:
             required: [length]
-            properties: {length: {$ref: "#/components/schemas/Count"}}
+            properties:
+              length: {$ref: "#/components/schemas/Count"}
+              unprotected:
+                type: boolean
+                description: >-
+                  Only after a truncation that has brought blocks back into the critical window.
+                  They survive only what bulk blocks do, until repair has added their parity.
             additionalProperties: false
     Done:
       description: It is done.

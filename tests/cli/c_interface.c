@@ -55,6 +55,26 @@ static void blocks_read_as_written(void) {
   FAILS(SHARDKEEP_NOT_FOUND, shardkeep_find(session, "prompt", &index, &error));
 }
 
+// The session's steward hears of the pause a little later.
+static void an_unprotected_window_is_told(void) {
+  uint32_t blocks = 0;
+  CHECK(system("\"$PROGRAM\" repair --pause") == 0);
+  for (int commits = 0; commits < 2; ++commits) {
+    int tries = 0;
+    do {
+      CHECK(++tries < 1000);
+      for (int i = 0; i < 6; ++i) OK(shardkeep_append(session, "bulk", 4, NULL, &blocks, &error));
+      for (uint32_t i = blocks - 5; i < blocks - 1; ++i)
+        OK(shardkeep_write(session, i, "bulk", 4, NULL, &error));
+      CHECK((commits ? shardkeep_commit(session, blocks - 2, NULL, 0, NULL, 0, &error)
+                     : shardkeep_truncate(session, blocks - 2, &error)) == SHARDKEEP_OK);
+    } while (!*error.message);
+    CHECK(strncmp(error.message, "unprotected", 11) == 0);
+  }
+  CHECK(system("\"$PROGRAM\" repair --resume") == 0);
+  OK(shardkeep_await_protection(session, &error));
+}
+
 static void batches_have_a_code_for_each_block(void) {
   char a[8] = "aa", b[8] = "bbb", c[8];
   shardkeep_block out[] = {{.data = a, .size = 2},
@@ -324,6 +344,7 @@ int main(int count, char** words) {
 #define CASE(name) \
   if (strcmp(words[1], #name) == 0) name(), has_run = true
   CASE(blocks_read_as_written);
+  CASE(an_unprotected_window_is_told);
   CASE(batches_have_a_code_for_each_block);
   CASE(a_commit_makes_all_its_changes_or_none);
   CASE(a_snapshot_is_forked_read_and_rewound_to);

@@ -37,8 +37,12 @@ def compile_c(shell, installed, source):
 @pytest.mark.parametrize("case", re.findall(r"^  CASE\((\w+)\);", CASES, re.MULTILINE))
 def test_in_c(shell, installed, case):
     program = compile_c(shell, installed, CASES)
-    shell.up_small()
-    assert subprocess.run([program, case], env=shell.env).returncode == 0
+    if "unprotected" in case:  # On fewer racks, bulk blocks have as much parity as critical ones.
+        shell.up("--racks", 9)
+    else:
+        shell.up_small()
+    env = shell.env | {"PROGRAM": str(shell.program)}
+    assert subprocess.run([program, case], env=env).returncode == 0
 
 
 def test_the_guides_program_runs_and_its_options_take_effect(shell, installed):

@@ -226,6 +226,10 @@ shardkeep_code shardkeep_truncate(shardkeep_session* session, uint32_t blocks,
   return on_session(session, kNothingElse, error, [&] { return session->truncate(blocks); });
 }
 
+shardkeep_code shardkeep_await_protection(shardkeep_session* session, shardkeep_error* error) {
+  return on_session(session, kNothingElse, error, [&] { return session->await_protection(); });
+}
+
 shardkeep_code shardkeep_read(shardkeep_session* session, uint32_t index, void* into,
                               size_t capacity, size_t* size, shardkeep_error* error) {
   return on_session(session, buffer("into", into, capacity), error, [&]() -> Status {
@@ -277,7 +281,7 @@ shardkeep_code shardkeep_commit(shardkeep_session* session, uint32_t truncate,
                         {{"session", session != nullptr},
                          buffer("writes", writes, write_count),
                          buffer("appends", appends, append_count)},
-                        [&]() -> Status {
+                        [&]() -> Result<Truncation> {
                           Result<Commit> changes = to_commit(truncate, to_write, to_add);
                           if (!changes) return changes.error();
                           return hand_out_indexes(session->commit(*std::move(changes)), to_add);

@@ -45,6 +45,15 @@ inline Needed buffer(const char* name, const void* data, size_t size) {
   return {name, data != nullptr || size == 0};
 }
 
+// The message of a call that has succeeded.
+inline const char* remark_on(const Ok& /*success*/) { return ""; }
+inline const char* remark_on(const Truncation& truncation) {
+  return truncation.is_protected
+             ? ""
+             : "unprotected: blocks that are back in the critical window survive only what bulk "
+               "blocks do, until `shardkeep_await_protection` succeeds";
+}
+
 // No exception may reach C. One can come after a write has started, which is then in doubt.
 template <typename Body>
 shardkeep_code run(shardkeep_error* error, std::initializer_list<Needed> pointers, Body body) {
@@ -53,8 +62,8 @@ shardkeep_code run(shardkeep_error* error, std::initializer_list<Needed> pointer
       if (pointer.is_given) continue;
       return report(error, SHARDKEEP_INVALID, std::string(pointer.name) + " must not be NULL");
     }
-    const Status status = body();
-    if (status) return report(error, SHARDKEEP_OK, "");
+    const auto status = body();
+    if (status) return report(error, SHARDKEEP_OK, remark_on(*status));
     return report(error, code_of(status.error().code), status.error().message);
   } catch (const std::exception& exception) {
     return report(error, SHARDKEEP_IN_DOUBT, exception.what());
@@ -156,11 +165,11 @@ inline Result<Commit> to_commit(uint32_t truncate, std::span<const shardkeep_blo
   return changes;
 }
 
-inline Status hand_out_indexes(const Result<Committed>& committed,
-                               std::span<shardkeep_block> appends) {
+inline Result<Truncation> hand_out_indexes(const Result<Committed>& committed,
+                                           std::span<shardkeep_block> appends) {
   if (!committed) return committed.error();
   for (size_t at = 0; at < appends.size(); ++at) appends[at].index = committed->indexes[at];
-  return Ok{};
+  return Truncation{{}, committed->is_protected};
 }
 
 inline ResumeOptions resume_options(const char* owner, uint64_t if_generation) {

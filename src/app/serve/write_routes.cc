@@ -54,13 +54,17 @@ bool has_taken_effect(Request& request, View& owner, const Commit& changes, uint
 }
 
 // Returns the session's length. `index` is that of the first append, unless a truncation says it.
-uint32_t commit_once(OwnersWrite& write, const Commit& changes, std::optional<uint32_t> index) {
+uint32_t commit_once(OwnersWrite& write, const Commit& changes, std::optional<uint32_t> index,
+                     bool* is_protected = nullptr) {
   Request& request = write.request;
   uint32_t length = 0;
   request.begin_a_step();
   write.run([&](View& owner) {
     if (!index || *index == owner.length) {
-      const auto new_length = [&](const Committed&) { return owner.handle.size(); };
+      const auto new_length = [&](const Committed& committed) {
+        if (is_protected) *is_protected = committed.is_protected;
+        return owner.handle.size();
+      };
       owner.length = request.fiber.value_of<uint32_t>([&](auto done) {
         owner.handle.commit_async(changes, {.timeout = request.time_left()},
                                   converted(done, new_length));
@@ -131,7 +135,10 @@ void commit_changes(Request& request) {
   changes.truncate = truncate;
   std::optional<uint32_t> index;
   if (!truncate && !changes.appends.empty()) index = index_of_append(request);
-  request.answer({{"length", commit_once(write, changes, index)}});
+  bool is_protected = false;
+  const uint32_t length = commit_once(write, changes, index, &is_protected);
+  if (!truncate || is_protected) return request.answer({{"length", length}});
+  request.answer({{"length", length}, {"unprotected", true}});
 }
 
 }  // namespace shardkeep::serve

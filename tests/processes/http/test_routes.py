@@ -137,6 +137,23 @@ def test_a_follower_hears_of_writes_owners_and_the_end(site, server):
     assert next(line for line in lines if "error" in line)["error"] == "not_found"
 
 
+def test_a_truncation_says_if_it_leaves_the_window_unprotected():
+    with Site(racks=9, memory="32MiB") as site:
+        server = Server(site)
+        mine = server.create("s", critical_last=2)
+        site.run("repair", "--pause")
+
+        def commit(body, **query):
+            return server.ask("POST", path_of("s", "/commit"), body, mine, **query).json
+
+        def is_told():  # The session's steward hears of the pause a little later.
+            assert commit(frame(b"bulk") * 8, truncate=0) == {"length": 8}
+            commit(b"".join(frame(b"bulk", index=index) for index in range(4)))
+            return commit(b"", truncate=4) == {"length": 4, "unprotected": True}
+
+        until(is_told)
+
+
 def test_bad_requests_are_refused_and_change_nothing(server):
     s, mine = path_of("s"), server.create("s")
     server.append("s", mine, 0, b"a")
