@@ -10,6 +10,21 @@ bool expires_within(Scenario& s, Duration span) {
 }
 Match copies() { return requests(Request::kCopyTtl); }
 
+TEST(EmptyChange, CountsAsAUseIfItIsACommitOrARewind) {
+  for (const bool rewinds : {false, true}) {
+    Scenario s;
+    ScriptedSession a = s.create("a", {.ttl = 5s, .forkable = true});
+    ASSERT_TRUE(a.append("x").ok());
+    const Snapshot snapshot = *a.snapshot();
+    for (int second = 0; second < 30; ++second) {
+      ASSERT_EQ((rewinds ? a.rewind(snapshot) : a.commit({})).outcome(), "ok");
+      s.wait(1s);
+    }
+    s.wait(30s);
+    EXPECT_EQ(s.open("reader").outcome(), "not_found");
+  }
+}
+
 TEST(SetTtl, ALongerOneRunsFromTheCall) {
   Scenario s;
   ScriptedSession a = s.create("a", {.ttl = 5s});

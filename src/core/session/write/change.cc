@@ -29,7 +29,7 @@ bool Change::has_blocks() const {
 
 Change change_of(const Commit& commit) {
   const size_t count = (commit.truncate ? 1 : 0) + commit.writes.size() + commit.appends.size();
-  if (count == 0) return {.kind = Kind::kNothing};
+  if (count == 0) return {.kind = Kind::kCommit, .parts = {{.kind = Kind::kNothing}}};
   if (const Status fits = check_commit_limits(count, 0); !fits)
     return refused(fits.error().message);
   Change change{.kind = Kind::kCommit};
