@@ -32,6 +32,8 @@ struct Rank {
 // Returns nothing for a request that is served as it arrives.
 std::optional<Rank> rank_of(const wire::Request& request, Time arrived);
 Rank rank_of_idle_work(Time arrived);
+// Such a hint ranks behind other background work, and a later one for its session replaces it.
+bool is_a_bulky_hint(const wire::Request& request);
 
 // How often a thread has been given a core, and how long in all it has waited for one and had one.
 struct CoreWaits {
