@@ -16,13 +16,14 @@ CHAINS = (
     "add table ip paths; add chain ip paths out { type filter hook output priority 0; };"
     "add chain ip paths in { type filter hook input priority 0; };"
 )
+THE_NEXT = "limit rate 1/day burst 1 packets"
+ALL_THAT_ARE_OPEN = "tcp flags & syn == 0"
 
 
-def drop_the_next_connection_to(ports):
+def drop_connections(which, ports):
     """One that is open already counts as new with its next packet."""
     rules = "".join(
-        f"add rule ip paths out meta skgid 0 tcp dport {port} ct state new "
-        "limit rate 1/day burst 1 packets ct mark set 1;"
+        f"add rule ip paths out meta skgid 0 tcp dport {port} ct state new {which} ct mark set 1;"
         for port in ports
     )
     subprocess.run(["nft", f"{CHAINS} add rule ip paths in ct mark 1 drop; {rules}"], check=True)
@@ -60,7 +61,7 @@ def test_blocks_of_healthy_nodes_are_read_although_some_connections_are_dead(con
     with Grouped() as site, site.filled() as client:
         if connections == "open":
             assert outcomes(client) == {"ok": SESSIONS}
-        drop_the_next_connection_to(site.port + 10 + i for i in range(3))
+        drop_connections(THE_NEXT, (site.port + 10 + i for i in range(3)))
         assert outcomes(client) == {"ok": SESSIONS}
 
 
@@ -74,7 +75,7 @@ def test_a_paused_node_keeps_its_connections_until_their_paths_die_too():
         waiting = thread.submit(outcomes, client)
         time.sleep(4)  # Twice what a dead path takes.
         assert "net.dead_paths" not in client.counters()
-        drop_the_next_connection_to(site.port + 10 + i for i in range(3))
+        drop_connections(ALL_THAT_ARE_OPEN, (site.port + 10 + i for i in range(3)))
         until(lambda: client.counters().get("net.dead_paths"), 15)
         for i in range(3):
             site.processes[i].send_signal(signal.SIGCONT)
