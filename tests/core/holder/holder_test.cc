@@ -309,7 +309,7 @@ TEST_F(HolderTest, ARepeatedPutCostsNothingAndCannotChangeTheRecord) {
   ASSERT_EQ(put(0, 100), Reply::OK);
   const uint64_t used = rig_.used_bytes();
   EXPECT_EQ(put(0, 100), Reply::OK);
-  EXPECT_EQ(put(0, 200), Reply::INVALID);
+  EXPECT_EQ(put(0, 200), Reply::REFUSED);
   EXPECT_EQ(rig_.used_bytes(), used);
 }
 
