@@ -14,13 +14,14 @@ namespace {
 class Create : public MultiStepCall<std::unique_ptr<Handle>> {
  public:
   Create(Context& context, const std::string& name, const CreateOptions& options, Duration timeout,
-         HandleCallback done, const std::optional<Snapshot>& from = std::nullopt)
+         HandleCallback done, const std::optional<Snapshot>& from, uint32_t copied_blocks)
       : MultiStepCall(context, timeout, std::move(done)),
         give_up_on_racks_(context.runtime.clock.now() + std::min(timeout / 2, kTooFewRacksTimeout)),
         label_(options.owner) {
     manifest_.set_name(name);
     manifest_.set_critical_first(options.critical_first);
     manifest_.set_critical_last(options.critical_last);
+    manifest_.set_copied_blocks(copied_blocks);
     manifest_.set_ttl_ms(options.ttl.count());
     manifest_.set_created_s(std::max<int64_t>(0, context.runtime.clock.wall_time() / 1s));
     manifest_.set_evictable(options.evictable);
@@ -133,13 +134,15 @@ class Create : public MultiStepCall<std::unique_ptr<Handle>> {
 }  // namespace
 
 PendingCall create_session(Context& context, const std::string& name, const CreateOptions& options,
-                           Duration timeout, HandleCallback done) {
-  return std::make_unique<Create>(context, name, options, timeout, std::move(done));
+                           Duration timeout, HandleCallback done, uint32_t copied_blocks) {
+  return std::make_unique<Create>(context, name, options, timeout, std::move(done), std::nullopt,
+                                  copied_blocks);
 }
 
 PendingCall fork_session(Context& context, const Snapshot& from, const std::string& name,
                          const CreateOptions& options, Duration timeout, HandleCallback done) {
-  return std::make_unique<Create>(context, name, options, timeout, std::move(done), from);
+  return std::make_unique<Create>(context, name, options, timeout, std::move(done), from,
+                                  /*copied_blocks=*/0);
 }
 
 }  // namespace shardkeep

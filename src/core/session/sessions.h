@@ -12,9 +12,10 @@ namespace shardkeep {
 
 using HandleCallback = Callback<std::unique_ptr<Handle>>;
 
+// `copied_blocks` is as in the manifest.
 [[nodiscard]] PendingCall create_session(Context& context, const std::string& name,
                                          const CreateOptions& options, Duration timeout,
-                                         HandleCallback done);
+                                         HandleCallback done, uint32_t copied_blocks = 0);
 [[nodiscard]] PendingCall resume_session(Context& context, const std::string& name,
                                          Duration timeout, HandleCallback done,
                                          Headers headers = Headers::kAll);

@@ -115,11 +115,13 @@ class CopySnapshot : public Operation {
   void create() {
     CreateOptions options = how_.options;
     options.draft = true;
-    step_ = create_session(context_, how_.name, options, how_.timeout, [this](auto created) {
+    const auto on_created = [this](auto created) {
       if (!created) return fail(created.error());
       draft_ = *std::move(created);
       go_on();
-    });
+    };
+    step_ = create_session(context_, how_.name, options, how_.timeout, on_created,
+                           source_->log().table().size());
   }
 
   void go_on() {

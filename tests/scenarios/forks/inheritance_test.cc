@@ -209,6 +209,24 @@ TEST(Forking, GoesOnToAnyDepth) {
   }
 }
 
+TEST(Forking, TheBlocksOfACopyOutliveThreeRacksAsInheritedOnesDo) {
+  Family s(Shape{.racks = 22, .arena_bytes = 2 * kMiB});
+  ScriptedSession last = s.parent({"a", "b"});
+  for (int depth = 1; depth <= kMaxBases; ++depth)
+    last = *s.fork(*last.snapshot(), "fork-" + std::to_string(depth), {.forkable = true}, "forker");
+  ScriptedSession copy = *s.fork(*last.snapshot(), "copy");
+  ASSERT_EQ(s.world().count("fork.copies"), 1);
+  EXPECT_EQ(descriptions(copy), descriptions(last));
+  EXPECT_FALSE(copy.handle().options().forkable);
+  // Repair must neither trim that parity, nor rebuild less of it.
+  for (const int racks : {3, 3}) {
+    s.wait(kFreeingTakes);
+    const wire::Extent extent = s.manifest_of(copy).extents(0);
+    for (int slot = 0; slot < racks; ++slot) s.node(extent.slots(slot).holder()).power_off();
+    EXPECT_THAT(s.blocks_of("copy"), ElementsAre("a", "b"));
+  }
+}
+
 TEST(Forking, ACrowdGoesToSeveralGateways) {
   Family s(Shape{.arena_bytes = 2 * kMiB});
   const Snapshot snapshot = *s.parent({"a"}).snapshot();

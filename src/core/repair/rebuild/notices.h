@@ -6,12 +6,13 @@
 #pragma once
 
 #include "core/repair/context/repair_context.h"
+#include "core/session/records/block_class.h"
 
 namespace shardkeep::repair {
 
 inline bool has_a_window(const wire::Manifest& manifest) {
-  return (manifest.critical_first() > 0 || manifest.critical_last() > 0) &&
-         !manifest.has_forkable();
+  const WindowSize window = protected_window_of(manifest);
+  return (window.first > 0 || window.last > 0) && !manifest.has_forkable();
 }
 
 // Ends with whether a majority has the notice, and the session still had `blocks` blocks after

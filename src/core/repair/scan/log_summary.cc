@@ -76,7 +76,7 @@ class LearnUpToNow : public Operation {
 }  // namespace
 
 void LogSummary::set_end(const wire::SessionView& view, const wire::Mark& mark) {
-  blocks.set_window(window_of(view.manifest()));
+  blocks.set_window(protected_window_of(view.manifest()));
   revision = view.revision();
   open = ExtentId{open_extent(view.manifest()).id()};
   position = open_extent(view.manifest()).position();

@@ -2,6 +2,7 @@
 // readers and stewards all ask here.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "wire/log.pb.h"
@@ -18,10 +19,16 @@ inline WindowSize window_of(const wire::Manifest& manifest) {
   return {manifest.critical_first(), manifest.critical_last()};
 }
 
+// A fork that is a copy protects the blocks of its snapshot as its parent does, whatever their
+// class.
+inline WindowSize protected_window_of(const wire::Manifest& manifest) {
+  return {std::max(manifest.critical_first(), manifest.copied_blocks()), manifest.critical_last()};
+}
+
 // The blocks that are stored as critical. A forkable session stores all so, whatever their class,
 // and so no fork ever needs more parity for a block that it has inherited.
 inline WindowSize stored_window_of(const wire::Manifest& manifest) {
-  return manifest.has_forkable() ? WindowSize{.first = UINT32_MAX} : window_of(manifest);
+  return manifest.has_forkable() ? WindowSize{.first = UINT32_MAX} : protected_window_of(manifest);
 }
 
 // For the block at `index` of a session that has `blocks` of them.

@@ -402,7 +402,8 @@ SlotMask Log::likely_holders(const Version& version) const {
   const auto seen = seen_.find(version.extent);
   if (!extent || seen == seen_.end()) return version.held;
   // A block that a truncation has brought back into the window may not have its parity yet.
-  const bool keeps_parity = manifest().has_forkable() || is_inherited(*extent);
+  const bool keeps_parity = manifest().has_forkable() || is_inherited(*extent) ||
+                            version.index < manifest().copied_blocks();
   const bool bulk = version.tier == wire::RecordHeader::BULK ||
                     (!keeps_parity && !table_.is_critical(version.index));
   const int usual = (bulk ? bulk_spread(extent->code()) : critical_spread(extent->code())).target;
