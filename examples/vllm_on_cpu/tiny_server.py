@@ -98,7 +98,15 @@ class Server:
     """Starts in the background, so that several can start at once. `wait` until it is ready."""
 
     def __init__(
-        self, model, seeds, max_tokens=4096, connector=None, flags=(), environment=None, **settings
+        self,
+        model,
+        seeds,
+        max_tokens=4096,
+        connector=None,
+        flags=(),
+        environment=None,
+        host_bytes=_CACHE_BYTES,
+        **settings,
     ):
         """The `settings` are those of our tier. A `connector` takes the place of its one."""
         self._folder = tempfile.TemporaryDirectory(prefix="vllm-")
@@ -113,7 +121,7 @@ class Server:
             "kv_connector_extra_config": {
                 "spec_name": "CpuTieringSpec",
                 "spec_module_path": "cpu_offloading",
-                "cpu_bytes_to_use": _CACHE_BYTES,
+                "cpu_bytes_to_use": host_bytes,
                 "offload_prompt_only": False,
                 "secondary_tiers": [tier | settings],
             },
