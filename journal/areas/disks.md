@@ -40,3 +40,6 @@ a blank drive, file systems that behave differently when full, and an index that
 - [L983: a wrong `dir` made every session *lost*](../bugs/disks/bug-L983-a-wrong-dir.md)
 - [H1320: resumes of one session hold each other up on disks (open)](../bugs/disks/bug-H1320-resumes-duel-on-slow-disks.md)
 - [W1540: a node blanked its arena before it had noted its first disk](../bugs/disks/bug-W1540-a-first-disk-was-noted-too-late.md)
+- [L3006: streams from slow disks starved repair](../bugs/disks/bug-L3006-streams-starve-repair.md)
+- [L3007, H3030: other sessions' trims starved repair and resumes](../bugs/disks/bug-L3007-trims-starve-repair.md)
+- [L3013: one passing EIO at a node's start made it delete its intact index](../bugs/disks/bug-L3013-passing-error-at-the-start.md)

@@ -59,3 +59,5 @@ others are holes in a branch that hid what lay behind them.
 - [H1020: SGLang's decode servers refused the guide's settings, and nobody found their pages](../bugs/engines/bug-H1020-decode-servers-shared-nothing.md)
 - [H1021: each of SGLang's ranks stored a hybrid model's MLA cache, and hashed all the weights](../bugs/engines/bug-H1021-every-rank-did-it-all.md)
 - [H1022: SGLang's KV cache in MXFP8 was refused, with a misleading error](../bugs/engines/bug-H1022-mxfp8-was-refused.md)
+- [W3009: a `ChunkStore` served one prompt's bytes under another's keys](../bugs/engines/bug-W3009-chunks-under-other-keys.md)
+- [W4047: with the defaults, `erase` left all that a `KvStore` had stored](../bugs/engines/bug-W4047-erase-looked-under-another-prefix.md)

@@ -102,3 +102,4 @@ which task or question a write belonged to. Each fix of the last kind bred more.
 - [H1252: a run waited 30 s for a checkpoint that never came](../bugs/langgraph/bug-H1252-wait-for-a-checkpoint-that-never-comes.md)
 - [W1254: a write was applied twice where PostgresSaver was right](../bugs/langgraph/bug-W1254-a-slow-first-save.md)
 - [W1570: an early answer goes to the previous question if a save starts late (LangGraph's own)](../bugs/langgraph/bug-W1570-a-save-that-starts-late.md)
+- [H4049: each turn waited 2 s for a save that LangGraph never makes](../bugs/langgraph/bug-H4049-wait-for-a-task-that-was-passed.md)

@@ -63,3 +63,11 @@ of the same names. The commands' bugs are mostly output that was lost or replace
 - [W1945: over HTTP, a request that is held back whole can undo later writes](../bugs/libraries/bug-W1945-a-request-held-back-whole.md)
 - [W2000: the server went on saying *lost* after a recovery](../bugs/libraries/bug-W2000-the-server-stayed-lost.md)
 - [H2002: a snapshot that had timed out failed the next write](../bugs/libraries/bug-H2002-a-snapshots-two-timers.md)
+- [L3008: a cancelled export spoiled the next one into the same file](../bugs/libraries/bug-L3008-a-cancelled-export-spoiled-the-next.md)
+- [W3021: a `gather` behind a semaphore left a hole](../bugs/libraries/bug-W3021-a-gather-behind-a-semaphore.md)
+- [W4040: over HTTP, a recovery that had lost writes looked like a lost answer](../bugs/libraries/bug-W4040-http-hid-a-recovery.md)
+- [W4041: `serve` said *not found* of a name whose session was being replaced](../bugs/libraries/bug-W4041-http-found-no-name-during-a-replacement.md)
+- [W4043: a write in C's queue passed a failure that had not been taken](../bugs/libraries/bug-W4043-a-failure-taken-out-of-turn.md)
+- [W4045: `serve` stored a part of an upload as the whole block](../bugs/libraries/bug-W4045-http-took-a-part-for-the-whole.md)
+- [H4046: a `shardkeep rewind` that was refused had fenced the owner](../bugs/libraries/bug-H4046-a-refused-rewind.md)
+- [T4060: ThreadSanitizer reported a leaked thread if a program exited with a live client](../bugs/libraries/bug-T4060-threads-left-unjoined-at-exit.md)

@@ -45,9 +45,14 @@ first.
 - [H1015: creates of unused names ended *in doubt* without any fault](../bugs/lifetime/bug-H1015-creates-in-doubt-without-a-fault.md)
 - [W1251: a `discard` failed as *unavailable*, and had deleted the draft](../bugs/lifetime/bug-W1251-a-failed-discard-took-effect.md)
 - [L1255, H1256: a session expired during its own commit, and a large commit evicted nothing](../bugs/lifetime/bug-L1255-H1256-a-long-commit-was-no-use.md)
-- [L1541: the check of an heir does not outlast a pause of its publisher (the documents were wrong)](../bugs/lifetime/bug-L1541-a-draft-that-fails-while-it-is-published.md)
+- [L1541: the check of an heir does not outlast a pause of its publisher](../bugs/lifetime/bug-L1541-a-draft-that-fails-while-it-is-published.md)
 - [H1823: a read of a snapshot that had gone waited for its dead holders](../bugs/lifetime/bug-H1823-a-gone-snapshot-waited-for-dead-holders.md)
 - [L1853: a parent's lost end kept its snapshots from repair](../bugs/lifetime/bug-L1853-a-parents-lost-end-hid-its-snapshots.md)
 - [W1960: a read-only token opened a parent that had been deleted](../bugs/lifetime/bug-W1960-a-read-only-token-found-a-deleted-parent.md)
 - [W1961: a `snapshot` or a `drop` could fail for certain, and then take effect](../bugs/lifetime/bug-W1961-a-snapshot-outlived-its-read-only-token.md)
 - [W1980: a failed `snapshot` could say that it had changed nothing, after its first copy was dropped](../bugs/lifetime/bug-W1980-a-snapshot-was-dropped-before-its-answer.md)
+- [L3015: a draft with a lost block replaced a session that could be recovered](../bugs/lifetime/bug-L3015-a-damaged-draft-replaced-a-recoverable-session.md)
+- [L3020: `put --replace` undid an acknowledged `set_ttl`](../bugs/lifetime/bug-L3020-put-replace-undid-a-time-to-live.md)
+- [H3058: a create was *in doubt* although nothing had been deleted](../bugs/lifetime/bug-H3058-a-create-in-doubt-after-a-restart.md)
+- [L4000: a deposed owner's `keep_last` dropped its successor's snapshots (open in part)](../bugs/lifetime/bug-L4000-a-deposed-owner-dropped-its-successors-snapshots.md)
+- [L4001: the 33rd fork of a line lost its inherited blocks to three racks](../bugs/lifetime/bug-L4001-a-deep-fork-had-bulk-parity.md)

@@ -65,3 +65,5 @@ a refusal comes in between.
 - [W918 and H919: a salvaged handle beside a live owner](../bugs/log/bug-W918-H919-salvage-beside-an-owner.md)
 - [H1262: a resume whose label had no room timed out](../bugs/log/bug-H1262-labels-on-full-nodes.md)
 - [H1321: a write that could never fit timed out, and evicted other sessions](../bugs/log/bug-H1321-a-write-that-can-never-fit.md)
+- [L3002: an owner that was restored from a snapshot of its machine erased an acknowledged record](../bugs/log/bug-L3002-a-restored-owner-erased-a-record.md)
+- [W3016: after 5,000 cancelled writes, a `restore` with `have` left stale bytes](../bugs/log/bug-W3016-a-list-forgot-cancelled-writes.md)

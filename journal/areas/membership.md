@@ -54,5 +54,5 @@ second cluster, or ended the votes of a node that was only stopped.
 - [L1002: without disks, a mistyped `dir` made every session *lost*](../bugs/membership/bug-L1002-a-wrong-dir-without-disks.md)
 - [H1012: nodes starved the etcd that they were waiting for](../bugs/membership/bug-H1012-nodes-starve-etcd.md)
 - [H1014: with a million keys, compactions queued until etcd was full](../bugs/membership/bug-H1014-compactions-queue.md)
-- [W1223: with bare seeds, one stranger outvotes any number of silent seeds (open)](../bugs/membership/bug-W1223-a-stranger-among-silent-seeds.md)
+- [W1223: with bare seeds, one stranger outvoted any number of silent seeds](../bugs/membership/bug-W1223-a-stranger-among-silent-seeds.md)
 - [H1227: a rebooted node did not start while the file system of its `dir` was full](../bugs/membership/bug-H1227-a-full-folder-after-a-reboot.md)

@@ -53,3 +53,4 @@ behind a service, a name server, or an old member of etcd. Two are stale reads o
 - [H186: a new client misses the only live seed of a long list](../bugs/network/bug-H186-one-live-seed.md)
 - [H307, H308, H309, T301: other people's etcd, authorities, hosts and editors](../bugs/network/bug-H307-others-etcd-and-tls.md)
 - [H1016: one dead path among several passed for a dead node](../bugs/network/bug-H1016-dead-path.md)
+- [H4061: a stalled worker let a timeout overtake a reply that had arrived](../bugs/network/bug-H4061-a-stalled-worker-hid-a-reply.md)

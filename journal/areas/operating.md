@@ -54,3 +54,7 @@ lists: a withheld vote, a stalled disk, a missing key. A few raised an alarm too
 - [W803: small faults of `status` and the alerts](../bugs/operating/bug-W803-small-faults-of-status.md)
 - [H1013: after a power cut no node got ready, although all sessions were whole](../bugs/operating/bug-H1013-no-node-gets-ready.md)
 - [H1019: `update-racks` failed in three ways under a real scheduler](../bugs/operating/bug-H1019-update-racks-under-a-real-scheduler.md)
+- [L3003: `ok-to-stop` allowed a reboot that destroyed sessions which `recover` would have brought back](../bugs/operating/bug-L3003-allowed-reboots-destroyed-remains.md)
+- [W3010: `status` called everything readable beside lost sessions](../bugs/operating/bug-W3010-readable-beside-lost-sessions.md)
+- [W3012: `/ok-to-stop` counted on a node that had missed the change of authority](../bugs/operating/bug-W3012-missed-authority.md)
+- [L3014: with `kernel.shm_rmid_forced`, a clean restart of all nodes made every session *lost*](../bugs/operating/bug-L3014-forced-removal-of-segments.md)

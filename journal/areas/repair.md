@@ -32,6 +32,7 @@ missed a move. The stalls are small or uneven clusters, in which the plan had no
 - [Pacing repair: a window, a fixed rate, or nothing](../decisions/repair/repair-pacing.md)
 - [Stewards that look afresh, and nodes that pull](../decisions/repair/repair.md)
 - [What stops a node's thread while thousands of sessions are repaired](../decisions/repair/stalls.md)
+- [Background work that starts over (design, mostly not built)](../decisions/repair/work-that-starts-over.md)
 
 ## Bugs
 
@@ -90,3 +91,5 @@ missed a move. The stalls are small or uneven clusters, in which the plan had no
 - [H1500: a drain waited for a spreading that asked for too much room](../bugs/repair/bug-H1500-spreading-asks-for-too-much-room.md)
 - [H1740: a few sessions kept dead nodes for a quarter of an hour](../bugs/repair/bug-H1740-few-sessions-keep-dead-nodes.md)
 - [L1741: under a low cap, a slow node held back the sessions that waited in its queue](../bugs/repair/bug-L1741-the-queue-of-a-slow-node.md)
+- [L3001: a long session was not repaired while its owner wrote](../bugs/repair/bug-L3001-a-long-session-that-is-written.md)
+- [L3005: a steward that kept restarting never repaired its sessions](../bugs/repair/bug-L3005-a-steward-that-keeps-restarting.md)

@@ -69,5 +69,6 @@ the snapshot and the rollback, or soon after it: a power cut, a compaction, a de
 - [W851: `accept-restore` called a later session kept, although it was destroyed](../bugs/rollback/bug-W851-destroyed-sessions-called-kept.md)
 - [L1009: `accept-restore` passed over displaced nodes](../bugs/rollback/bug-L1009-displaced-nodes-were-passed-over.md)
 - [H1018: after a second rollback, `accept-restore` refused seeds without an id](../bugs/rollback/bug-H1018-bare-seeds-after-a-second-rollback.md)
-- [L1130: a rollback under etcd's old id can free a session that its nodes have not heard of (open)](../bugs/rollback/bug-L1130-a-change-of-the-last-second.md)
+- [L1130: a copy of etcd's folder can free a session that its nodes have not heard of (open)](../bugs/rollback/bug-L1130-a-change-of-the-last-second.md)
 - [L1221: a rollback under etcd's old id could go unnoticed, and free later sessions](../bugs/rollback/bug-L1221-a-rollback-under-the-old-id.md)
+- [L3022: `accept-restore` freed a later session unasked](../bugs/rollback/bug-L3022-later-session-under-an-unread-name.md)
