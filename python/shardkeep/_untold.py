@@ -56,6 +56,10 @@ class Failure:
         self._told: weakref.WeakKeyDictionary[object, weakref.ref[object] | None]
         self._told = weakref.WeakKeyDictionary()
 
+    def follow(self, earlier: Failure) -> None:
+        """Its write was already under way at that one, so whoever was told of that knows enough."""
+        self._told = earlier._told
+
     def tell(self) -> None:
         """The present task gets an error, and so may those that wait for it."""
         waiters = _waiters_of(asyncio.current_task(), in_groups=True)

@@ -62,6 +62,26 @@ def test_no_waiting_task_passes_a_cancelled_write(own_cluster, paused):
     assert b"b" not in run_with_a_session(own_cluster, "s", story)
 
 
+def test_tasks_whose_writes_were_cancelled_together_may_all_repeat_them(own_cluster, paused):
+    async def story(session):
+        cancelled, is_well = asyncio.Barrier(4), asyncio.Event()
+
+        async def save(block):
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(session.write(0, block), 0.01)
+            await cancelled.wait()
+            await is_well.wait()
+            await session.write(0, block)
+
+        with paused():
+            saves = asyncio.gather(*map(save, (b"a", b"b", b"c")), return_exceptions=True)
+            await cancelled.wait()
+        is_well.set()
+        assert await saves == [None] * 3
+
+    run_with_a_session(own_cluster, "s", story)
+
+
 @pytest.mark.parametrize("in_a_group", [False, True])
 def test_a_task_that_was_never_told_is_refused_once(cluster, name, in_a_group):
     async def story(session):

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import gzip
 import io
 import itertools
 import os
 import sys
+import tarfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -189,3 +191,36 @@ def test_an_export_that_found_no_thread_writes_nothing_later(cluster, client, na
         asyncio.run(main())
     late.catch_up()
     assert file.getvalue() == b""
+
+
+def test_a_session_is_imported_from_a_streamed_archive(client, name):
+    with client.create(name) as session:
+        session.append(b"state")
+        member = tarfile.TarInfo("s")
+        member.size = session.export(exported := io.BytesIO())
+    with tarfile.open(fileobj=(archive := io.BytesIO()), mode="w") as tar:
+        tar.addfile(member, io.BytesIO(exported.getvalue()))
+    with tarfile.open(fileobj=io.BytesIO(archive.getvalue()), mode="r|") as tar:
+        assert (
+            client.import_session(f"{name}-copy", tar.extractfile(tar.next())).read(0) == b"state"
+        )
+
+
+def test_a_cancellation_does_not_wait_for_a_pipe_behind_gzip(cluster, name):
+    class Pipe(io.FileIO):
+        def read(self, size):
+            is_reading.set()
+            return super().read(size)
+
+    async def main():
+        async with aio.connect(cluster.seeds, timeout=100) as own:
+            task = asyncio.ensure_future(own.import_session(name, gzip.GzipFile(fileobj=pipe)))
+            await asyncio.to_thread(is_reading.wait)
+            task.cancel()
+            ended, _ = await asyncio.wait([task], timeout=60)
+            os.close(peer)
+            return bool(ended)
+
+    is_reading, (ours, peer) = threading.Event(), os.pipe()
+    with Pipe(ours) as pipe:
+        assert asyncio.run(main())

@@ -10,6 +10,9 @@ not start a thread, the call raised with its step still queued.
 rewound, the cancellation waits for that. It looks every millisecond, since waiting in another thread would need a thread that may not be there. It waits for a path's commit likewise, where it
 used to block the event loop.
 
+The first fix trusted `seekable()`. An independent test, by a model, found that it raises for a member of a streamed tar (H4141), and is true for gzip over a stalled pipe (H4142). A file's descriptor now goes first, and an
+error counts as *no*. `test_a_session_is_imported_from_a_streamed_archive` and `test_a_cancellation_does_not_wait_for_a_pipe_behind_gzip` show both.
+
 **What it cost.** A cancellation takes as long as one write or read of the file. It does not wait for a pipe or a socket, which may stall for good. An export to a path that is cancelled during its commit still replaces
 the file, with a whole export.
 

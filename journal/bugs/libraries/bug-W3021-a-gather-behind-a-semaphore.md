@@ -20,6 +20,9 @@ future's `_callbacks`, and a group's `_parent_task` and `_exiting`. If they go, 
 or through a queue. A failure lists the loop's tasks, once in a turn of the loop for all handles. Each later write on that handle makes the check: 10,000 gathered
 appends took 0.87 s of processor time after a failure and 0.60 s without one, measured once on a busy machine.
 
+An independent test, by a model, found that the first fix refused tasks whose own writes had timed out together, since each cancellation forgot who had been told (H4144). A failure of a write that was already under way now keeps
+that list. If this mechanism causes another bug, replace it and do not patch it.
+
 **What is left.** A task that is made after the failure is independent of it, and so is one that `shield` makes then. So are the tasks of another thread.
 
 **Tests.** `python/tests/test_waiting_tasks.py`. Nine of its cases fail without the fix, and the others show that callers can still repeat.

@@ -28,11 +28,15 @@ bool is_spent(const Error& error) {
   return ends_an_owner(error) || error.code == ErrorCode::kNotFound;
 }
 
+// A recovery skips generations from the last that it has found, and the caller's may be a later
+// one.
+constexpr uint64_t kLeastGapOfARecovery = kGenerationsSkipped / 1024;
+
 // A caller that finds its own label in a refusal goes on unasked. So after a recovery that may have
 // lost its writes, it gets no label and no generation, and has to resume.
 Refusal fenced_since(uint64_t given, const View& now) {
   if (!now.recovered || !now.recovered->writes_may_be_missing ||
-      now.claim.generation < given + kGenerationsSkipped) {
+      now.claim.generation < given + kLeastGapOfARecovery) {
     return fenced_by(now.claim);
   }
   return Refusal({ErrorCode::kFenced,

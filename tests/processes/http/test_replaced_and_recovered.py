@@ -47,7 +47,8 @@ def test_a_name_whose_session_is_being_replaced_is_always_found(route):
         assert server.ask("GET", S + route).outcome == (404, "not_found")
 
 
-def test_an_owner_whose_write_a_recovery_has_lost_is_told_so():
+@pytest.mark.parametrize("resumes", [0, 3])
+def test_an_owner_whose_write_a_recovery_has_lost_is_told_so(resumes):
     with Site(racks=3) as site:
         server = Server(site)
         mine = server.create("s", owner="me")
@@ -58,6 +59,8 @@ def test_an_owner_whose_write_a_recovery_has_lost_is_told_so():
             shutil.copy(site.arena(i), site.dir / f"old-{i}")
             site.launch(i)
         until(lambda: server.ask("PUT", S + "/blocks/0", b"balance=0", mine).outcome == 200, 90)
+        for _ in range(resumes):
+            mine = server.ask("POST", S + "/resume", owner="me").generation
         site.kill(*site.racks)
         for i in site.racks:
             shutil.copy(site.dir / f"old-{i}", site.arena(i))
