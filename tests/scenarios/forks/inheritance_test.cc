@@ -219,10 +219,10 @@ TEST(Forking, TheBlocksOfACopyOutliveThreeRacksAsInheritedOnesDo) {
   EXPECT_EQ(descriptions(copy), descriptions(last));
   EXPECT_FALSE(copy.handle().options().forkable);
   // Repair must neither trim that parity, nor rebuild less of it.
-  for (const int racks : {3, 3}) {
+  for (int round = 0; round < 2; ++round) {
     s.wait(kFreeingTakes);
-    const wire::Extent extent = s.manifest_of(copy).extents(0);
-    for (int slot = 0; slot < racks; ++slot) s.node(extent.slots(slot).holder()).power_off();
+    const std::vector<Node*> holders = holders_of(s, s.manifest_of(copy).extents(0));
+    for (int slot = 0; slot < 3; ++slot) holders[slot]->power_off();
     EXPECT_THAT(s.blocks_of("copy"), ElementsAre("a", "b"));
   }
 }
