@@ -82,6 +82,30 @@ TEST_F(Remains, CountOnNodesThatHaveOnlyItsSealedExtents) {
   EXPECT_FALSE(within(5min, [&] { return may_stop(*keeper); }));
 }
 
+TEST_F(Remains, CountOnANodeThatIsDownEvenAfterTheSweeperHasRestarted) {
+  Node& last = reboot_two_of_three();
+  last.crash();
+  EXPECT_FALSE(within(1min, [&] { return may_stop(last); }));
+  cluster().nodes()[0].crash();
+  cluster().nodes()[0].start();
+  EXPECT_FALSE(within(1min, [&] { return may_stop(last); }));
+  last.start();
+  run_for(10s);
+  recover();
+  expect_intact("s");
+}
+
+TEST_F(Remains, CountOnANodeThatIsDownBeforeAnySweepHasMetThem) {
+  start({.racks = 14});
+  leave("s", 3, 0);
+  const uint64_t sweeps = count("repair.orphan_sweeps");
+  ASSERT_TRUE(within(1min, [&] { return count("repair.orphan_sweeps") > sweeps; }));
+  const std::vector<Node*> nodes = holders("s");
+  for (size_t i = 0; i < 7; ++i) restart_without_witness(*nodes[nodes.size() - 1 - i]);
+  nodes[0]->crash();
+  EXPECT_FALSE(within(1min, [&] { return may_stop(*nodes[0]); }));
+}
+
 TEST_F(Remains, OfAnEvictableSessionHoldUpNothing) {
   Node& last = reboot_two_of_three({.evictable = true});
   EXPECT_TRUE(may_stop(last));

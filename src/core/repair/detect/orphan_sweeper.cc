@@ -97,6 +97,21 @@ std::vector<std::string> OrphanSweeper::awaiting_nodes(const std::set<NodeId>& s
   return sessions;
 }
 
+std::optional<std::vector<std::string>> OrphanSweeper::with_remains_on(
+    const std::set<NodeId>& nodes) {
+  hurry();
+  if (is_our_job() && !knows_all()) return std::nullopt;
+  std::vector<std::string> sessions;
+  for (const auto& [session, known] : suspects_) {
+    if (known.manifest && !known.manifest->evictable() && !has_vanished(*known.manifest) &&
+        !may_regain_a_majority(open_extent(*known.manifest), ctx_.membership) &&
+        names_any(*known.manifest, [&](NodeId node) { return nodes.contains(node); })) {
+      sessions.push_back(session);
+    }
+  }
+  return sessions;
+}
+
 void OrphanSweeper::begin_sweep() {
   if (!is_our_job()) {
     suspects_.clear();

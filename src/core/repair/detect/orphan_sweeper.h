@@ -28,7 +28,10 @@ class OrphanSweeper {
   // The sessions whose voters are all down but may return, and which name any of these nodes. With
   // no nodes, all such sessions.
   std::vector<std::string> awaiting_nodes(const std::set<NodeId>& stopping) const;
-  // Whether that list and the report are complete: this node has finished a sweep, and since that
+  // The sessions that have lost their majority for good, and name any of these nodes. Empty if this
+  // node should know them, and has yet to sweep.
+  std::optional<std::vector<std::string>> with_remains_on(const std::set<NodeId>& nodes);
+  // Whether these lists and the report are complete: this node has finished a sweep, and since that
   // began too few racks have failed or rebooted to take all voters from a session with a steward.
   bool knows_all() const;
 
