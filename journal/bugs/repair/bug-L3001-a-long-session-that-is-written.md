@@ -23,7 +23,20 @@ The scenario's first form passed with the old rule for snapshots, because its wr
 takes 30 s beside an idle owner and 20 to 38 s beside the busy ones (simulated, with round trips of 40 ms). So the second wave comes after at most 60 s.
 
 **Tests.** `BusyOwner.*` and `Works/BusyOwner.*`. Each of the three changes has one that fails without it. Those with truncations passed before too, since a
-truncation waits for the steward's verdict. The run on real processes lost nothing with the fix.
+truncation waits for the steward's verdict.
+
+**On real processes,** the 80 nodes had three cores of a machine that other work kept full.
+
+| Code | The machine's load average | Outcome |
+|---|--:|---|
+| This fix | about 330 | Nothing lost, but repair had not ended after 100 s |
+| This fix | about 380 | **Failed twice.** One run lost 89%. In the other a batch took 5 s, and the first scan never ended |
+| This fix | about 200 | Nothing lost, after 61 s |
+| With [L4007's](bug-L4007-snapshots-starve-repair.md) too | about 240 | Repaired after 28, 31 and 36 s |
+| The same, with an idle owner | about 440 | Repaired after 51 s |
+
+So no work is thrown away now, but nodes that are short of cores can still be too slow, because nothing is rebuilt until one scan of the whole session has ended. Both fixes together were not run
+beside a busy owner at the highest load.
 
 **Cost (reasoned).** The steward's node takes that rack's whole share of a session, as on racks of one node, until it is a tenth fuller than others. A steward that hangs
 delays one roll by 100 ms. An old steward and a new one may rebuild side by side for one pass.
