@@ -8,4 +8,4 @@ An independent test of an overloaded etcd, by a model, found it on `39d4699b`.
 
 **Proposed cure.** Give lookups room of their own, and let an owner's roll skip the queue. With a trial of that, the slowest resume took 1.03 s. It has been through neither the simulator nor the other tests.
 
-**Test.** `test_resumes_go_on_while_etcd_is_slow`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_resumes_go_on_while_etcd_is_slow`, in [tests/processes/open](../../../tests/processes/open). It did not show in two runs on 0.4.0, whose slowest resume took 1.4 s. No change is known that cures it: the limit and the refusal in `Gateway::handle` are as they were. The cores were overloaded, so the creates may have fallen short of their rate.

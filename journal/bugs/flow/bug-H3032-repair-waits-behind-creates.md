@@ -8,4 +8,4 @@ An independent test of an overloaded etcd, by a model, found it on `39d4699b`.
 
 **Proposed cure.** Refuse a create's first step while the node's changes wait. With a trial of that, 1,000 rolls took 9 s and no deletion failed, but it also refused some creates in a burst on an idle etcd. Raising the deletion's urgency alone only moved the overload.
 
-**Test.** `test_repair_goes_ahead_of_creates`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_repair_goes_ahead_of_creates`, in [tests/processes/open](../../../tests/processes/open). In one run on 0.4.0, on overloaded cores, repair rolled no session in 45 s. The control rolled 1,040 in 38 s.

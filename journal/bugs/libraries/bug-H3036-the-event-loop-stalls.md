@@ -8,4 +8,4 @@ An audit of the core at its limits, by a model, found it on `39d4699b`. A review
 
 **Proposed cure (untried).** Keep sizes and lengths where the caller's thread can read them, and post cancellations without waiting.
 
-**Tests.** `test_many_reading_tasks_leave_the_event_loop_running` and `test_the_event_loop_goes_on`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Tests.** `test_many_reading_tasks_leave_the_event_loop_running` and `test_the_event_loop_goes_on`, in [tests/processes/open](../../../tests/processes/open). Each showed in one run on 0.4.0, and the controls passed.

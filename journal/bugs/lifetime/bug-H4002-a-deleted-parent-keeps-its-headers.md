@@ -8,4 +8,4 @@
 
 **Proposed cure (untried).** Let a retired manifest that does not spare drop each sealed extent that no snapshot needs.
 
-**Test.** `test_a_deleted_parent_keeps_only_what_its_child_needs`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_a_deleted_parent_keeps_only_what_its_child_needs`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

@@ -8,4 +8,4 @@
 
 **Proposed cure (untried).** Merge a gateway's waiting edits of one manifest into one swap, or line up a client's drops by session.
 
-**Test.** `test_a_sessions_snapshots_can_be_dropped`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_a_sessions_snapshots_can_be_dropped`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

@@ -8,4 +8,4 @@
 
 **Proposed cure (untried).** Accept any count that is no older than the last removal of a snapshot, and merge edits as for [H4004](bug-H4004-drops-side-by-side-end-in-doubt.md).
 
-**Test.** `test_many_readers_take_a_snapshot`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_many_readers_take_a_snapshot`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

@@ -8,4 +8,4 @@
 
 **Proposed cure (untried).** List ranges of extents.
 
-**Test.** `test_a_long_session_can_keep_500_snapshots`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_a_long_session_can_keep_500_snapshots`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

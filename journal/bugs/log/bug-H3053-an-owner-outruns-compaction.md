@@ -8,4 +8,4 @@ An independent test of the limits of size and count, by a model, found it on `39
 
 **Proposed cure (untried).** Run overdue batches ahead of the caller's writes at any time.
 
-**Tests.** `test_truncated_blocks_give_their_memory_back` and `test_such_a_session_does_not_become_full`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Tests.** `test_truncated_blocks_give_their_memory_back` and `test_such_a_session_does_not_become_full`, in [tests/processes/open](../../../tests/processes/open). In one run of the first on 0.4.0, on overloaded cores, the headers took 186 MiB. The control missed its bound of 100 MiB too, with 104. The second takes 16 GB, and has not been run on 0.4.0.

@@ -8,4 +8,4 @@ An audit of the core at its limits, by a model, found it on `39d4699b`. A check 
 
 **Proposed cure (untried).** Never withdraw an unsent hold, widen an existing hold at the limit, and keep holds in the arena.
 
-**Tests.** `test_one_client_restores_many_sessions_beside_their_owners` and `test_a_stream_keeps_its_version_*`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Tests.** `test_one_client_restores_many_sessions_beside_their_owners` and `test_a_stream_keeps_its_version_*`, in [tests/processes/open](../../../tests/processes/open). Each showed in one run on 0.4.0, and the controls passed.

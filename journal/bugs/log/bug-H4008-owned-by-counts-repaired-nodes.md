@@ -8,4 +8,4 @@
 
 **Proposed cure (untried).** Leave out a dead member once the stewards report that no open extent names it.
 
-**Test.** `test_a_search_works_with_three_racks_down`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_a_search_works_with_three_racks_down`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

@@ -8,4 +8,4 @@ A test of what shardkeep assumes of its machines and of etcd, by a model, found 
 
 **Proposed cure (untried).** Pass over a member with a foreign id while others answer with the known one.
 
-**Test.** `test_the_cluster_works_once_the_member_is_mended`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_the_cluster_works_once_the_member_is_mended`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

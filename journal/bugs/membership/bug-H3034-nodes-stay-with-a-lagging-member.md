@@ -8,4 +8,4 @@ A test of what shardkeep assumes of its machines and of etcd, by a model, found 
 
 **Proposed cure (untried).** Go to another member after a timeout.
 
-**Test.** `test_rebooted_racks_get_ready_beside_a_healthy_majority`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_rebooted_racks_get_ready_beside_a_healthy_majority`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

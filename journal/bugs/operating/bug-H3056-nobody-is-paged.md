@@ -8,4 +8,4 @@ An independent test of the operator's tools, by a model, found it on `39d4699b`.
 
 **Proposed cure (untried).** Export the certificate's end, with a rule that warns beforehand, and page on sessions in trouble.
 
-**Tests.** `test_somebody_is_paged_when_*`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Tests.** `test_somebody_is_paged_when_*`, in [tests/processes/open](../../../tests/processes/open). Each showed in one run on 0.4.0, and the controls passed.

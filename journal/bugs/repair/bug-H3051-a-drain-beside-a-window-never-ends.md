@@ -8,4 +8,4 @@ An independent test of the limits of size and count, by a model, found it on `39
 
 **Proposed cure (untried).** Let a clearance outlast routine rolls.
 
-**Test.** `test_a_drain_ends_while_the_owner_appends`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_a_drain_ends_while_the_owner_appends`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

@@ -8,4 +8,4 @@ An independent test of background work beside busy sessions, by a model, found i
 
 **Proposed cure (untried).** Answer the window's question beside a running pass, or trim in short steps.
 
-**Test.** `test_blocks_that_have_left_the_window_give_their_space_back`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_blocks_that_have_left_the_window_give_their_space_back`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

@@ -8,4 +8,4 @@ A check of the faults that the documents admit, by a model, found it on `39d4699
 
 **Proposed cure (untried).** Roll whenever that gains tolerance. With fewer than eight racks, refuse critical writes or add a code for seven. That costs 3 bytes a byte meanwhile, or availability.
 
-**Test.** `test_a_critical_append_is_refused_or_survives`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.
+**Test.** `test_a_critical_append_is_refused_or_survives`, in [tests/processes/open](../../../tests/processes/open). It showed in both runs on 0.4.0, and the control passed.

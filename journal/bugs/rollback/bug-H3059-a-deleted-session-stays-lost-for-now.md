@@ -8,4 +8,4 @@ An independent test of the operator's tools, by a model, found it on `39d4699b`.
 
 **Proposed cure (untried).** Take the successors out of a manifest that is found to have vanished.
 
-**Test.** `test_rm_lost_removes_the_sessions_that_were_deleted_since_the_snapshot`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_rm_lost_removes_the_sessions_that_were_deleted_since_the_snapshot`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

@@ -8,4 +8,4 @@ An independent test of the limits of size and count, by a model, found it on `39
 
 **Proposed cure (untried).** Index fragments by their offset, or pack once for a whole batch.
 
-**Test.** `test_other_sessions_are_served_beside_appends`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_other_sessions_are_served_beside_appends`, in [tests/processes/open](../../../tests/processes/open). In one run on 0.4.0 the slowest read took 8.5 s. The control failed while it filled the cluster, with *unavailable* instead of *full*, which looks like [H3055](bug-H3055-full-and-unavailable-are-mixed-up.md) and was not traced.

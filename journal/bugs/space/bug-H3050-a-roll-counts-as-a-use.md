@@ -8,4 +8,4 @@ A check of the faults that the documents admit, by a model, found it on `39d4699
 
 **Proposed cure (untried).** Let only a use restart that time, and hand it on to new slots. Leave a flapping rack's slot absent.
 
-**Tests.** `test_new_sessions_take_the_place_of_idle_ones` and `test_a_cache_that_nobody_has_used_for_90_seconds_takes_writes`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Tests.** `test_new_sessions_take_the_place_of_idle_ones` and `test_a_cache_that_nobody_has_used_for_90_seconds_takes_writes`, in [tests/processes/open](../../../tests/processes/open). Each showed in one run on 0.4.0, and the controls passed.

@@ -8,4 +8,4 @@ A census of tests that fail now and then, by a model, found it on `39d4699b`. A 
 
 **Proposed cure (untried).** Roll and encode such an extent again once the rack answers, and let creates use the code for eight.
 
-**Tests.** `test_a_small_cluster_*`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Tests.** `test_a_small_cluster_*`, in [tests/processes/open](../../../tests/processes/open). Each showed in one run on 0.4.0, and the controls passed.

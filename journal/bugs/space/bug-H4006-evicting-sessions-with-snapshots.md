@@ -8,4 +8,4 @@
 
 **Proposed cure (untried).** Count a retired session as deleted for a bounded time, and remove its manifest at once if no fork refers to it.
 
-**Test.** `test_a_cache_goes_on_accepting_writes`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_a_cache_goes_on_accepting_writes`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.

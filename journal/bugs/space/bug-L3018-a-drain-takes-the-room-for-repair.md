@@ -8,4 +8,4 @@ A check of the faults that the documents admit, by a model, found it on `39d4699
 
 **Proposed cure (untried).** Make no voluntary move of an extent that lacks fragments. Drains then wait for repair.
 
-**Test.** `test_two_racks_lose_nothing_beside_a_drain`, in [tests/processes/open](../../../tests/processes/open). On 0.4.0 it is undecided. On overloaded cores the last reads timed out, in the control too. With fewer readers, a further run lost nothing, but 16 blocks had no margin left.
+**Test.** `test_two_racks_lose_nothing_beside_a_drain`, in [tests/processes/open](../../../tests/processes/open). On 0.4.0 it is undecided. In two runs on overloaded cores, 116 to 267 of the last 535 or so reads ended as *overloaded*, in the control too, and none as *lost*. That was not traced. With eight readers in place of 100, a further run read everything in 50 s, and 16 blocks had no margin left.

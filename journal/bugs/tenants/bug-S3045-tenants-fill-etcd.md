@@ -8,4 +8,4 @@ A check of the faults that the documents admit, by a model, found it on `39d4699
 
 **Proposed cure (untried).** Refuse creates as *full* once etcd is three quarters full, which keeps room for deletions and repair.
 
-**Test.** `test_another_tenant_can_still_delete`, in [tests/processes/open](../../../tests/processes/open). It has not been run on 0.4.0.
+**Test.** `test_another_tenant_can_still_delete`, in [tests/processes/open](../../../tests/processes/open). It showed in one run on 0.4.0, and the control passed.
