@@ -245,7 +245,7 @@ bool Maintenance::await_signal(const std::string& what, const std::function<bool
         if (!node.is_up()) forget(node);
       }
       for (const std::string& name : std::exchange(former_names_, {})) forget(name);
-      mortals_.remove_the_lost();
+      mortals_.remove_those_whose_end_is_lost();
       continue;
     }
     trace_.say("OPERATOR gives up, because {}", what);

@@ -139,11 +139,30 @@ void Mortals::remove_the_lost() {
   for (Session& session : sessions_) remove_if_immortal(session);
 }
 
+void Mortals::remove_those_whose_end_is_lost() {
+  for (Session& session : sessions_) {
+    const auto advises_a_recovery = [&](const wire::RepairReport::Trouble& trouble) {
+      return trouble.session() == session.name && trouble.lost_blocks() > 0 &&
+             trouble.why().find("`shardkeep recover` it") != std::string::npos;
+    };
+    const bool is_lost = std::ranges::any_of(cluster_.nodes(), [&](Node& node) {
+      return node.is_up() &&
+             std::ranges::any_of(node.server().report().repair().troubles(), advises_a_recovery);
+    });
+    const std::optional<wire::Manifest> manifest = cluster_.manifest(session.name);
+    if (is_lost && manifest && may_have_remains(*manifest)) give_up(session);
+  }
+}
+
 void Mortals::remove_if_immortal(Session& session) {
   const std::optional<wire::Manifest> manifest = cluster_.manifest(session.name);
   if (!manifest) return;
   const bool is_kept = std::ranges::count(session.settings, 0s, &Setting::ttl) > 0;
   if (!is_kept && !(is_reported(cluster_, session.name) && may_have_remains(*manifest))) return;
+  give_up(session);
+}
+
+void Mortals::give_up(Session& session) {
   session.is_given_up = true;
   client_.remove(session.name, {}, kCallTimeout, [this](const Status& removed) {
     has_met_the_dead_ |= removed.is(ErrorCode::kLostForNow);

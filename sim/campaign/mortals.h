@@ -22,7 +22,8 @@ class Mortals {
   // Empty, or a session that should have expired and has not. It removes those that never will:
   // they may have no time to live, or are reported as lost while some node may have a part of them.
   std::string overdue();
-  void remove_the_lost();  // By the same rule.
+  void remove_the_lost();                 // By the same rule.
+  void remove_those_whose_end_is_lost();  // Only those, as reported, and only if they have remains.
   // Whether such a removal has needed nodes to be forgotten, since the last call.
   bool take_need_to_forget() { return std::exchange(has_met_the_dead_, false); }
 
@@ -51,6 +52,7 @@ class Mortals {
   void on_commit(const KvTxn& txn);
   void check(const Session& session);
   void remove_if_immortal(Session& session);
+  void give_up(Session& session);
   bool may_have_remains(const wire::Manifest& manifest);
 
   OracleContext& ctx_;
