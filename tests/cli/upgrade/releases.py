@@ -68,7 +68,6 @@ def keeps_its_lock_past_its_exit(process):
 
 def name_the_cluster(shell, node):
     """The seeds that 0.2.0's `up` has noted lack the id."""
-    shell.until(lambda: shell.start("status", "--seeds", node["address"]).wait() == 0)
     shell.env["SHARDKEEP_CLUSTER"] = shell.status("--seeds", node["address"])["cluster"]
 
 
@@ -80,13 +79,6 @@ def upgrade(shell, nodes):
     name_the_cluster(shell, nodes[0])
     kept = [each["counters"].get("server.kept_incarnations") for each in shell.status()["nodes"]]
     assert kept == [1] * len(nodes)
-
-
-def status_with_etcd(shell):
-    """While one of etcd's flushes takes seconds, `status` rightly has an alarm for that."""
-    reports = []
-    shell.until(lambda: reports.append(shell.status()) or reports[-1]["catalog"] == "available")
-    return reports[-1]
 
 
 def cut_the_power(shell, nodes):

@@ -18,7 +18,6 @@ from releases import (
     prepare,
     program_of,
     restore_etcd,
-    status_with_etcd,
     take_snapshot,
     upgrade,
     with_and_without_disks,
@@ -144,6 +143,7 @@ def test_a_node_that_was_left_running_can_change_nothing(shell, release):
     shell.stop_all(others)
     install(shell, NEW, others)
     shell.launch(others)
+    shell.until(lambda: shell.start("status", "--seeds", others[0]["address"]).wait() == 0)
     name_the_cluster(shell, others[0])
     shell.until(lambda: shell.start("put", "kept", "/dev/null").wait() == 0)
     # A lone node of 0.2.0 counts the others as up, and so refuses to forget them by itself.
@@ -156,7 +156,7 @@ def test_a_node_that_was_left_running_can_change_nothing(shell, release):
     shell.start_nodes([left])
     shell.until_ready(nodes)
     assert shell.run("get", "kept") == b"from before"
-    assert status_with_etcd(shell)["alarms"] == []
+    assert shell.status()["alarms"] == []
 
 
 @pytest.mark.parametrize(

@@ -61,17 +61,12 @@ def test_each_answer_goes_to_the_question_that_was_shown(at_once):
         assert dict(asyncio.run(chats(graph))) == {"a=A b=B c=C": CHATS}
 
 
-@pytest.fixture
-def slow_questions(monkeypatch):
-    """Every question is shown before it is stored, which takes longer than a lull.
-
-    A busy machine may start a thread later than the usual lull of 3 ms, so this one has 200.
-    """
-    monkeypatch.setattr(_overlaps, "_LOOKS_IN_A_LULL", 200)
+def store_questions_slowly(monkeypatch, seconds):
+    """Every question is shown before it is stored."""
     append = shardkeep.Session.append
 
     def slowly(session, data, **options):
-        time.sleep(0.6 * (b"__interrupt__" in bytes(data)))
+        time.sleep(seconds * (b"__interrupt__" in bytes(data)))
         return append(session, data, **options)
 
     monkeypatch.setattr(shardkeep.Session, "append", slowly)
@@ -100,11 +95,28 @@ DROPPED = "astream that is dropped"
 THREAD = {"configurable": {"thread_id": "t"}}
 
 
-@pytest.mark.parametrize(
+EACH_WAY = pytest.mark.parametrize(
     "durability, how",
     [*itertools.product(["sync", "async"], ["stream", "astream", DROPPED]), ("exit", DROPPED)],
 )
-def test_an_early_answer_goes_to_its_question(durability, how, slow_questions):
+
+
+@EACH_WAY
+@pytest.mark.known_bug("W1570", r"Fenced|a=B|b=C|len\(streams\) < 10|next\(tries")
+def test_an_early_answer_goes_to_its_question(durability, how, monkeypatch):
+    """On a busy machine a save may begin after the saver's lull of 3 ms."""
+    store_questions_slowly(monkeypatch, 0.1)
+    answer_early(durability, how)
+
+
+@EACH_WAY
+def test_it_always_does_if_each_save_begins_within_the_lull(durability, how, monkeypatch):
+    monkeypatch.setattr(_overlaps, "_LOOKS_IN_A_LULL", 200)
+    store_questions_slowly(monkeypatch, 0.6)
+    answer_early(durability, how)
+
+
+def answer_early(durability, how):
     """A stream with `durability="exit"` stores nothing while it is open."""
 
     def chat(graph, thread):
