@@ -1,4 +1,5 @@
-// A tool looks at the `/readyz` of the node that it has rebooted only after other racks have failed.
+// A tool looks at the `/readyz` of the node that it has rebooted only after other racks have
+// failed.
 #include "tests/bugs/known_bug.h"
 #include "tests/scenarios/operated.h"
 

@@ -57,13 +57,15 @@ Counts RepairTest::copies(const std::string& session) {
   return counts;
 }
 
-bool RepairTest::is_whole(const std::string& session) {
+bool RepairTest::is_whole(const std::string& session, bool may_have_a_surplus) {
   const wire::Manifest now = manifest(session);
   for (const wire::Extent& extent : now.extents()) {
     if (std::ranges::any_of(extent.slots(), &wire::Slot::has_incoming)) return false;
     if (std::ranges::any_of(extent.slots(), &wire::Slot::parked_size)) return false;
   }
-  return copies(session) == wanted_[session];
+  return may_have_a_surplus
+             ? std::ranges::equal(copies(session), wanted_[session], std::ranges::greater_equal())
+             : copies(session) == wanted_[session];
 }
 
 bool RepairTest::all_are_whole() {

@@ -45,7 +45,7 @@ class RepairTest : public testing::Test {
   // one, on nodes that are up and that the manifest names.
   Counts copies(const std::string& session);
   // For sessions as `fill` left them: every block has exactly its n, and no move is under way.
-  bool is_whole(const std::string& session);
+  bool is_whole(const std::string& session, bool may_have_a_surplus = false);
   bool all_are_whole();
   bool names(const std::string& session, const Node& node);
   uint64_t fragment_bytes(Node& node);

@@ -1,5 +1,6 @@
 // A block that has no margin left needs every one of its holders. It must be rebuilt even if many
 // nodes cannot reach one of those, as long as some node can.
+#include "core/repair/tuning.h"
 #include "tests/core/repair/rig.h"
 
 namespace shardkeep::sim {
@@ -43,10 +44,20 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
       return std::ranges::min(copies(entry.first)) >= kBulkCopies;
     });
   }
+  // A steward that has been accused trims nothing for five to ten minutes, since it may fail again.
+  bool awaits_only_the_odd_nodes_trim(const std::string& session) {
+    return &steward(session) == odd && cluster().world().count("membership.refuted") > 0 &&
+           is_whole(session, /*may_have_a_surplus=*/true);
+  }
   void expect_repair() {
     EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
     cut.reset();
-    EXPECT_TRUE(within(5min, [&] { return all_are_whole(); }));
+    EXPECT_TRUE(within(5min, [&] {
+      return std::ranges::all_of(written_, [&](const auto& entry) {
+        return is_whole(entry.first) || awaits_only_the_odd_nodes_trim(entry.first);
+      });
+    }));
+    EXPECT_TRUE(within(2 * repair::kPenaltyHalfLife, [&] { return all_are_whole(); }));
     EXPECT_EQ(status().lost_blocks(), 0);
     for (const auto& [session, texts] : written_) expect_intact(session);
   }

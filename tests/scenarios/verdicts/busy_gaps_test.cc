@@ -20,11 +20,14 @@ class GapInABusySession : public testing::Test {
       const std::vector<Node*> open = s.holders();
       return std::ranges::find_first_of(open, first) != open.end();
     };
+    // A roll would keep the steward, if that answered its probe.
+    GatePtr probes = s.hold(requests(Request::kPing) & to(hosts_of(first)));
     for (int i = 0; i < 100 && uses_the_first(); ++i) {
       ASSERT_TRUE(creator.append("block").ok());
       s.wait(10ms);
     }
     ASSERT_FALSE(uses_the_first());
+    probes.reset();
     for (Node* node : first) node->power_off();
     s.wait(1min);
     owner.emplace(*s.resume("owner"));
