@@ -90,7 +90,7 @@ def test_no_run_waits_for_a_task_that_the_last_has_passed(cluster, monkeypatch, 
     assert not chatting.is_alive() and len(kept) == (3 if given == {"log": []} else 5)
 
 
-@pytest.mark.known_bug("W1570", "AssertionError")
+@pytest.mark.known_bug("W1570", "assert taken == .* -> AssertionError.*'a', 'B'")
 def test_the_next_run_waits_for_a_question_that_is_queued_behind_tools(client):
     """With `max_concurrency`, LangGraph's saves wait for a thread of the pool that runs the nodes."""
     taken = set()

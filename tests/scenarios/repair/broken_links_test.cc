@@ -24,6 +24,8 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
   }
   void cut_off_from(const std::vector<Node*>& nodes) {
     const std::vector<Host*> hosts = hosts_of(nodes);
+    (ends_of_broken_links = nodes).push_back(odd);
+    refuted_before_the_cut = count("membership.refuted");
     cut =
         cluster().network().hold((from(odd->host()) & to(hosts)) | (from(hosts) & to(odd->host())));
   }
@@ -44,17 +46,19 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
       return std::ranges::min(copies(entry.first)) >= kBulkCopies;
     });
   }
-  // A steward that has been accused trims nothing for five to ten minutes, since it may fail again.
-  bool awaits_only_the_odd_nodes_trim(const std::string& session) {
-    return &steward(session) == odd && cluster().world().count("membership.refuted") > 0 &&
-           is_whole(session, /*may_have_a_surplus=*/true);
+  // The ends of a broken link accuse each other. A steward that has been accused trims nothing for
+  // five to ten minutes, since it may fail again.
+  bool awaits_only_an_accused_stewards_trim(const std::string& session) {
+    return is_whole(session, /*may_have_a_surplus=*/true) &&
+           count("membership.refuted") > refuted_before_the_cut &&
+           std::ranges::count(ends_of_broken_links, &steward(session)) > 0;
   }
   void expect_repair() {
     EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
     cut.reset();
     EXPECT_TRUE(within(5min, [&] {
       return std::ranges::all_of(written_, [&](const auto& entry) {
-        return is_whole(entry.first) || awaits_only_the_odd_nodes_trim(entry.first);
+        return is_whole(entry.first) || awaits_only_an_accused_stewards_trim(entry.first);
       });
     }));
     EXPECT_TRUE(within(2 * repair::kPenaltyHalfLife, [&] { return all_are_whole(); }));
@@ -67,6 +71,8 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
   std::vector<Node*> pollers;  // They keep the odd node up, if they can reach it.
   std::vector<Node*> rest;
   GatePtr cut;
+  std::vector<Node*> ends_of_broken_links;
+  uint64_t refuted_before_the_cut = 0;
 };
 
 TEST_P(BrokenLinks, ToHalfOfTheNodesDoNotStopRepair) {
