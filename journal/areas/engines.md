@@ -60,4 +60,5 @@ others are holes in a branch that hid what lay behind them.
 - [H1021: each of SGLang's ranks stored a hybrid model's MLA cache, and hashed all the weights](../bugs/engines/bug-H1021-every-rank-did-it-all.md)
 - [H1022: SGLang's KV cache in MXFP8 was refused, with a misleading error](../bugs/engines/bug-H1022-mxfp8-was-refused.md)
 - [W3009: a `ChunkStore` served one prompt's bytes under another's keys](../bugs/engines/bug-W3009-chunks-under-other-keys.md)
+- [H3042: an interrupted `ChunkStore.save` can hang (open)](../bugs/engines/bug-H3042-an-interrupted-save-can-hang.md)
 - [W4047: with the defaults, `erase` left all that a `KvStore` had stored](../bugs/engines/bug-W4047-erase-looked-under-another-prefix.md)

@@ -38,3 +38,6 @@ node that was not ready. Those that stay open are about cores that are full, and
 - [H604: a node that was not ready slowed everybody's reads](../bugs/flow/bug-H604-surveys-slow-reads.md)
 - [H1420: a small stream kept its neighbours waiting on a slow link](../bugs/flow/bug-H1420-a-small-stream-stalls-a-slow-link.md)
 - [H1900: a takeover could wait for seconds for its look-up](../bugs/flow/bug-H1900-a-takeover-waits-for-its-lookup.md)
+- [H3031: creates that wait for a slow etcd shut out resumes (open)](../bugs/flow/bug-H3031-creates-shut-out-resumes.md)
+- [H3032: beside more creates than etcd carries, repair and deletions almost stop (open)](../bugs/flow/bug-H3032-repair-waits-behind-creates.md)
+- [H3039: busy nodes starve the clients on their machine (open)](../bugs/flow/bug-H3039-nodes-starve-the-clients-beside-them.md)

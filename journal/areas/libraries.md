@@ -64,10 +64,18 @@ of the same names. The commands' bugs are mostly output that was lost or replace
 - [W2000: the server went on saying *lost* after a recovery](../bugs/libraries/bug-W2000-the-server-stayed-lost.md)
 - [H2002: a snapshot that had timed out failed the next write](../bugs/libraries/bug-H2002-a-snapshots-two-timers.md)
 - [L3008: a cancelled export spoiled the next one into the same file](../bugs/libraries/bug-L3008-a-cancelled-export-spoiled-the-next.md)
+- [L3019 and L4044: C and HTTP gave a plain success for a truncation that left critical blocks with bulk parity](../bugs/libraries/bug-L3019-a-plain-ok-for-an-unprotected-window.md)
 - [W3021: a `gather` behind a semaphore left a hole](../bugs/libraries/bug-W3021-a-gather-behind-a-semaphore.md)
+- [H3036: `read`, `len` and cancellations stall asyncio's loop (open)](../bugs/libraries/bug-H3036-the-event-loop-stalls.md)
+- [H3037: two C++ clients deadlock in each other's callbacks (open)](../bugs/libraries/bug-H3037-two-clients-deadlock-in-callbacks.md)
+- [H3040: a failed allocation, or an export at the exit, aborts the process (open)](../bugs/libraries/bug-H3040-a-client-aborts-its-process.md)
+- [H3041: closing a client fills the memory of all its waiting reads (open)](../bugs/libraries/bug-H3041-closing-touches-every-waiting-buffer.md)
+- [H3043: nodes and clients crash on processors without PCLMULQDQ (open)](../bugs/libraries/bug-H3043-processors-without-pclmulqdq.md)
 - [W4040: over HTTP, a recovery that had lost writes looked like a lost answer](../bugs/libraries/bug-W4040-http-hid-a-recovery.md)
 - [W4041: `serve` said *not found* of a name whose session was being replaced](../bugs/libraries/bug-W4041-http-found-no-name-during-a-replacement.md)
+- [H4042: with 65 tokens in turn, `serve` says *fenced* although nobody took over (open)](../bugs/libraries/bug-H4042-the-65th-token-is-fenced.md)
 - [W4043: a write in C's queue passed a failure that had not been taken](../bugs/libraries/bug-W4043-a-failure-taken-out-of-turn.md)
 - [W4045: `serve` stored a part of an upload as the whole block](../bugs/libraries/bug-W4045-http-took-a-part-for-the-whole.md)
 - [H4046: a `shardkeep rewind` that was refused had fenced the owner](../bugs/libraries/bug-H4046-a-refused-rewind.md)
 - [T4060: ThreadSanitizer reported a leaked thread if a program exited with a live client](../bugs/libraries/bug-T4060-threads-left-unjoined-at-exit.md)
+- [W4143: tasks that are made behind a semaphore still leave a hole (open)](../bugs/libraries/bug-W4143-tasks-made-after-a-failure-leave-a-hole.md)

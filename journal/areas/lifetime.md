@@ -54,5 +54,12 @@ first.
 - [L3015: a draft with a lost block replaced a session that could be recovered](../bugs/lifetime/bug-L3015-a-damaged-draft-replaced-a-recoverable-session.md)
 - [L3020: `put --replace` undid an acknowledged `set_ttl`](../bugs/lifetime/bug-L3020-put-replace-undid-a-time-to-live.md)
 - [H3058: a create was *in doubt* although nothing had been deleted](../bugs/lifetime/bug-H3058-a-create-in-doubt-after-a-restart.md)
+- [H3060: a replaced name still needs the old session's nodes (open)](../bugs/lifetime/bug-H3060-a-replaced-name-needs-the-old-nodes.md)
 - [L4000: a deposed owner's `keep_last` dropped its successor's snapshots (open in part)](../bugs/lifetime/bug-L4000-a-deposed-owner-dropped-its-successors-snapshots.md)
 - [L4001: the 33rd fork of a line lost its inherited blocks to three racks](../bugs/lifetime/bug-L4001-a-deep-fork-had-bulk-parity.md)
+- [H4002: a deleted parent keeps all its headers while one child lives (open)](../bugs/lifetime/bug-H4002-a-deleted-parent-keeps-its-headers.md)
+- [H4004: drops of one session's snapshots side by side end in doubt (open)](../bugs/lifetime/bug-H4004-drops-side-by-side-end-in-doubt.md)
+- [H4005: many readers' snapshots of one session time out (open)](../bugs/lifetime/bug-H4005-snapshots-side-by-side-time-out.md)
+- [L4021: a commit or a rewind that changed nothing did not keep its session](../bugs/lifetime/bug-L4021-an-empty-commit-was-no-use.md)
+- [H4022: a long session is refused snapshots far below 1,024 (open)](../bugs/lifetime/bug-H4022-a-long-session-gets-few-snapshots.md)
+- [H4160: a long draft is checked five times before it replaces (open)](../bugs/lifetime/bug-H4160-a-long-draft-is-checked-five-times.md)

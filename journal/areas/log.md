@@ -67,3 +67,6 @@ a refusal comes in between.
 - [H1321: a write that could never fit timed out, and evicted other sessions](../bugs/log/bug-H1321-a-write-that-can-never-fit.md)
 - [L3002: an owner that was restored from a snapshot of its machine erased an acknowledged record](../bugs/log/bug-L3002-a-restored-owner-erased-a-record.md)
 - [W3016: after 5,000 cancelled writes, a `restore` with `have` left stale bytes](../bugs/log/bug-W3016-a-list-forgot-cancelled-writes.md)
+- [H3053: a busy owner outruns compaction until its session is *full* (open)](../bugs/log/bug-H3053-an-owner-outruns-compaction.md)
+- [H3054: streams lose their version in a healthy cluster (open)](../bugs/log/bug-H3054-streams-lose-their-version.md)
+- [H4008: `owned_by` counts dead nodes whose data was repaired long ago (open)](../bugs/log/bug-H4008-owned-by-counts-repaired-nodes.md)

@@ -56,3 +56,6 @@ second cluster, or ended the votes of a node that was only stopped.
 - [H1014: with a million keys, compactions queued until etcd was full](../bugs/membership/bug-H1014-compactions-queue.md)
 - [W1223: with bare seeds, one stranger outvoted any number of silent seeds](../bugs/membership/bug-W1223-a-stranger-among-silent-seeds.md)
 - [H1227: a rebooted node did not start while the file system of its `dir` was full](../bugs/membership/bug-H1227-a-full-folder-after-a-reboot.md)
+- [L3004: a new machine deposed a node that only it could not reach](../bugs/membership/bug-L3004-a-new-machine-deposed-a-living-node.md)
+- [H3033: one stray member of etcd stops the cluster, and mending it does not help (open)](../bugs/membership/bug-H3033-one-stray-member-of-etcd.md)
+- [H3034: nodes stay with a member of etcd that lags (open)](../bugs/membership/bug-H3034-nodes-stay-with-a-lagging-member.md)

@@ -56,5 +56,9 @@ lists: a withheld vote, a stalled disk, a missing key. A few raised an alarm too
 - [H1019: `update-racks` failed in three ways under a real scheduler](../bugs/operating/bug-H1019-update-racks-under-a-real-scheduler.md)
 - [L3003: `ok-to-stop` allowed a reboot that destroyed sessions which `recover` would have brought back](../bugs/operating/bug-L3003-allowed-reboots-destroyed-remains.md)
 - [W3010: `status` called everything readable beside lost sessions](../bugs/operating/bug-W3010-readable-beside-lost-sessions.md)
+- [L3011: three callers of `ok-to-stop` each got a yes](../bugs/operating/bug-L3011-one-margin-for-many-callers.md)
 - [W3012: `/ok-to-stop` counted on a node that had missed the change of authority](../bugs/operating/bug-W3012-missed-authority.md)
 - [L3014: with `kernel.shm_rmid_forced`, a clean restart of all nodes made every session *lost*](../bugs/operating/bug-L3014-forced-removal-of-segments.md)
+- [H3038: a full pipe of the log, or a hung folder of settings, stops a node (open)](../bugs/operating/bug-H3038-a-stalled-pipe-or-folder-stops-a-node.md)
+- [H3056: nobody is paged while no session can be opened (open)](../bugs/operating/bug-H3056-nobody-is-paged.md)
+- [L4145: `ok-to-stop` forgot the remains on a node that was down](../bugs/operating/bug-L4145-remains-on-a-silent-node.md)

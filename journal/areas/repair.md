@@ -93,3 +93,8 @@ missed a move. The stalls are small or uneven clusters, in which the plan had no
 - [L1741: under a low cap, a slow node held back the sessions that waited in its queue](../bugs/repair/bug-L1741-the-queue-of-a-slow-node.md)
 - [L3001: a long session was not repaired while its owner wrote](../bugs/repair/bug-L3001-a-long-session-that-is-written.md)
 - [L3005: a steward that kept restarting never repaired its sessions](../bugs/repair/bug-L3005-a-steward-that-keeps-restarting.md)
+- [L3017: a critical append beside dead racks does not outlive three more (open)](../bugs/repair/bug-L3017-a-critical-append-beside-dead-racks.md)
+- [H3051: a drain never ends beside a long session with a window (open)](../bugs/repair/bug-H3051-a-drain-beside-a-window-never-ends.md)
+- [H3052: trims never end beside truncations (open)](../bugs/repair/bug-H3052-trims-never-end.md)
+- [H3062: a session of 4,194,304 blocks waits minutes for its repair (open)](../bugs/repair/bug-H3062-the-longest-session-waits-for-repair.md)
+- [L4007: an owner that kept taking snapshots starved its session's repair](../bugs/repair/bug-L4007-snapshots-starve-repair.md)

@@ -72,3 +72,7 @@ the snapshot and the rollback, or soon after it: a power cut, a compaction, a de
 - [L1130: a copy of etcd's folder can free a session that its nodes have not heard of (open)](../bugs/rollback/bug-L1130-a-change-of-the-last-second.md)
 - [L1221: a rollback under etcd's old id could go unnoticed, and free later sessions](../bugs/rollback/bug-L1221-a-rollback-under-the-old-id.md)
 - [L3022: `accept-restore` freed a later session unasked](../bugs/rollback/bug-L3022-later-session-under-an-unread-name.md)
+- [H3059: after a rollback, a deleted session stays *lost for now* (open)](../bugs/rollback/bug-H3059-a-deleted-session-stays-lost-for-now.md)
+- [W4024: after a rollback, `status` calls a deleted parent's freed blocks lost (open)](../bugs/rollback/bug-W4024-freed-blocks-are-called-lost.md)
+- [W4025: `accept-restore` says that a session which it has recovered is not in the snapshot (open)](../bugs/rollback/bug-W4025-a-recovered-session-is-called-missing.md)
+- [W4026: a snapshot that a rollback brings back without its extent is *lost for now* for ever (open)](../bugs/rollback/bug-W4026-a-revived-snapshot-is-lost-for-now.md)

@@ -36,3 +36,9 @@ a full node or a quota, and so nothing could end the shortage.
 - [H766: a tenant's quota refused its revival](../bugs/space/bug-H766-quota-refuses-a-revival.md)
 - [H847: a full cluster does not get ready after the upgrade from 0.2.0](../bugs/space/bug-H847-upgrade-of-a-full-cluster.md)
 - [H1321: a commit that can never fit timed out, in place of *full*](../bugs/space/bug-H1321-a-commit-that-never-fits.md)
+- [L3018: beside a drain, two racks lose bulk blocks of a nearly full cluster (open)](../bugs/space/bug-L3018-a-drain-takes-the-room-for-repair.md)
+- [H3035: a node with millions of records and small holes serves nobody for seconds (open)](../bugs/space/bug-H3035-small-holes-stall-a-node.md)
+- [H3050: a reboot, or a flapping rack, stops eviction and expiry (open)](../bugs/space/bug-H3050-a-roll-counts-as-a-use.md)
+- [H3055: a mostly empty cluster says *full*, and a small full one says *unavailable* (open)](../bugs/space/bug-H3055-full-and-unavailable-are-mixed-up.md)
+- [H3061: a small cluster does not make use of the racks that answer (open)](../bugs/space/bug-H3061-small-clusters-leave-racks-unused.md)
+- [H4006: a cache of sessions with snapshots says *full*, and evicts all of them (open)](../bugs/space/bug-H4006-evicting-sessions-with-snapshots.md)

@@ -33,4 +33,7 @@ a mark that somebody with more rights then believed.
 - [L905: `certs` destroyed an authority's key, and other mistakes passed in silence](../bugs/tenants/bug-L905-credentials-and-flags.md)
 - [W908: nodes counted on a member whose certificate had expired](../bugs/tenants/bug-W908-expired-certificates.md)
 - [H1017: an expired token ended every handle, and the cure stole sessions](../bugs/tenants/bug-H1017-an-expired-token-ends-handles.md)
+- [S3045: tenants within their quotas fill etcd (open)](../bugs/tenants/bug-S3045-tenants-fill-etcd.md)
+- [S3046: one caller's unfinished requests stop an open cluster (open)](../bugs/tenants/bug-S3046-unfinished-requests-stop-an-open-cluster.md)
+- [H3057: a certificate that is loaded a few seconds early counts as expired from then on (open)](../bugs/tenants/bug-H3057-an-early-certificate-counts-as-expired.md)
 - [W4048: `usage` showed a name and a size beyond a token's prefix](../bugs/tenants/bug-W4048-usage-beyond-a-prefix.md)

@@ -68,3 +68,4 @@ The rest are verdicts that came late or never.
 - [W902: a client without descriptors called a healthy session *lost for now*](../bugs/verdicts/bug-W902-failed-dials-passed-for-dead-nodes.md)
 - [W909: an empty block that was called *lost* came back](../bugs/verdicts/bug-W909-an-empty-block-came-back.md)
 - [W1006: a client without ports called healthy sessions *lost for now*](../bugs/verdicts/bug-W1006-local-shortages.md)
+- [H4023: an owner's handle says *lost* for ever, although its session was recovered (open)](../bugs/verdicts/bug-H4023-a-handle-stays-lost-after-a-recovery.md)
