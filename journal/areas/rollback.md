@@ -76,3 +76,4 @@ the snapshot and the rollback, or soon after it: a power cut, a compaction, a de
 - [W4024: after a rollback, `status` calls a deleted parent's freed blocks lost (open)](../bugs/rollback/bug-W4024-freed-blocks-are-called-lost.md)
 - [W4025: `accept-restore` says that a session which it has recovered is not in the snapshot (open)](../bugs/rollback/bug-W4025-a-recovered-session-is-called-missing.md)
 - [W4026: a snapshot that a rollback brings back without its extent is *lost for now* for ever (open)](../bugs/rollback/bug-W4026-a-revived-snapshot-is-lost-for-now.md)
+- [H4180: a node dialled an etcd with a bad certificate again and again, and did not say why](../bugs/rollback/bug-H4180-a-refused-certificate-was-dialled-for-ever.md)
