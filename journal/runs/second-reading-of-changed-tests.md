@@ -2,8 +2,8 @@
 
 A model that had written none of these changes read every change to an existing test, rig, checker or promise, and ran nothing.
 
-Since then, W1570's new marker names the wrong pair. And the allowance in `BrokenLinks` has changed, because the accused steward was the far end of a broken link, and not the odd node. It now needs a steward at
-either end of such a link, and a refutation since the cut. The other conditions are not met yet.
+Since then, W1570's new marker names the wrong pair. And the allowance in `BrokenLinks` has changed, because the accused steward was the far end of a broken link, and not the odd node. After a further reading it needs an accusation
+that the steward itself was sent, and ends ten minutes after the last. The other conditions are not met yet.
 
 | Change | Verdict | Why |
 |---|---|---|

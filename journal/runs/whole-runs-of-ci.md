@@ -18,7 +18,8 @@ The censuses of [the C++ tests](census-of-the-native-tests.md) and of [pytest's]
 | Commit | Beside it | Outcome |
 |---|---|---|
 | 1f166c1d | Both censuses and many builds, at a load of 300 to 400 | **Failed,** and was ended after 44 minutes, before ASan, the fuzzers, the models, the lint and a third of the planted bugs had run |
-| 58068eaa | The same, at a load of 110 to 280 | **Failed,** and was ended after about 20 minutes for a run on the mended code |
+| 58068eaa | The same, at a load of 110 to 280 | **Failed,** and was ended after about 20 minutes for a run on the mended code. Its tests of real processes ran on to their end |
+| f8204ea3 | Those tests, and trials of their failures | **Ended** after 21 minutes, since it still had those failures. Its tests of real processes and its models were stopped, ASan was unfinished, and the lint had not begun |
 
 | Run | Failure | Cause, and what was done |
 |---|---|---|
@@ -27,6 +28,10 @@ The censuses of [the C++ tests](census-of-the-native-tests.md) and of [pytest's]
 | First | `test_unequal_stages_are_refused` | A race that any run could have lost. Each of vLLM's workers rounds the host buffer down to its own rows, and the first makes the file. If that was the smaller, the other gave up before our tier was asked. The size now suits both, and both orders are forced. With the old size, one of the two forced orders fails |
 | Second | Five of `GapInABusySession` | Their set-up waited for a roll to leave the steward, which rolls now keep. It now holds back the probes to the old holders |
 | Second | `BrokenLinks`, with seed 6 | Three bulk blocks kept one fragment too many for over five minutes. Their steward had been accused by the other end of a broken link until that healed, and such a steward trims only five to ten minutes later, by design. The test now allows that case, for a surplus alone |
+| Second | `test_status_says_why_etcd_cannot_be_used*` | A new bug of the product, from L1130's fix ([H4180](../bugs/rollback/bug-H4180-a-refused-certificate-was-dialled-for-ever.md)) |
+| Second | `test_nodes_keep_a_later_session_for_a_newer_snapshot` | It waited for one wording of the alarm, and nodes may now notice the restore by its new log first. It takes either for a restore, and a new case with a copied folder demands the old one |
+| Second | `test_reboots_that_ok_to_stop_allows*` **never ended** | Its set-up repeated until a roll left all its holders by chance, and rolls now keep the steward. It now drains them for that roll |
+| Second | `test_a_further_flap_costs_no_repair`, with one fragment rebuilt | It is older: 1 of 8 runs on 948a51a3, and 2 of 44 since. The one failure with counters had a hedged write, and the flapping rack in the last spare slot of every session. We infer that the hedge went there. The test now checks those slots, and allows one fragment for each hedge or slow node |
 
 ## The report of a failure
 

@@ -27,7 +27,7 @@ class Readiness : public RepairTest {
       const wire::NodeReport report = node.server().report();
       const wire::Safety& refusal = report.held_up_by();
       return repair::is_whole(refusal) && refusal.sessions_on_last_hope() == 0 &&
-             refusal.nodes_with_remains() > 0;
+             refusal.sparing_nodes() == 0 && refusal.nodes_with_remains() > 0;
     });
   }
   void recover(const std::string& session) {

@@ -50,17 +50,23 @@ def test_reboots_that_ok_to_stop_allows_lose_no_block_of_a_session_that_is_unrea
             [int(slot["node"][5:]) for slot in extent["slots"]]
             for extent in json.loads(site.http(0, "/session.json?s"))["extents"]
         ]
-        while True:  # Until the session has a sealed extent that shares no node with its open one.
-            with site.connect().create("s") as session:
-                session.append(b"a", critical=True)
-                while len(holders()) == 1:
-                    session.extend(bytes(2048), block_bytes=1)
-                    session.truncate(1)
-            time.sleep(1)
-            sealed, opened = holders()[0], holders()[-1]
-            if not set(sealed) & set(opened):
-                break
-            site.connect().delete("s")
+        # The session gets a sealed extent that shares no node with its open one. A roll would keep the
+        # steward, so the first holders are drained meanwhile, with nothing moving off them. Compaction
+        # would drop a sealed extent that is mostly dead, so its blocks all stay.
+        site.run("repair", "--pause")
+        with site.connect().create("s") as session:
+            session.append(b"a", critical=True)
+            (sealed,) = holders()
+            for i in sealed:
+                site.run("drain", f"node-{i}")
+            while len(holders()) == 1:
+                session.extend(bytes(2048), block_bytes=1, critical=True)
+        for i in sealed:
+            site.run("undrain", f"node-{i}")
+        site.run("repair", "--resume")
+        time.sleep(1)
+        opened = holders()[-1]
+        assert holders()[0] == sealed and not set(sealed) & set(opened)
         down = opened[: 2 if "control" in case else 3]
         site.kill(*down)
         time.sleep(15)

@@ -1,5 +1,6 @@
 """A flapping rack gets no new data, and is not repaired again and again."""
 
+import json
 import time
 
 import pytest
@@ -28,6 +29,11 @@ def test_a_further_flap_costs_no_repair(racks):
         until(lambda: site.report()["flapping_racks"] == ["rack-5"])
         for session in sessions:
             session.append(b"z" * 80_000, critical=False)
+        for session in sessions:
+            extent = json.loads(site.http(0, f"/session.json?{session.name}"))["extents"][-1]
+            assert "rack-5" not in [slot["rack"] for slot in extent["slots"][:12]]
+        # A write gives a late node's fragment to a spare slot, which may be that rack's.
+        late = sum(client.counters().get(it, 0) for it in ("write.hedges", "peer.found_slow"))
         before = rebuilt_bytes(site)
         flap(site)
-        assert rebuilt_bytes(site) == before
+        assert 0 <= rebuilt_bytes(site) - before <= late * 80_000 // 8

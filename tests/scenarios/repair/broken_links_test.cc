@@ -6,6 +6,13 @@
 namespace shardkeep::sim {
 namespace {
 
+bool accuses_its_receiver(const Packet& packet) {
+  if (packet.reply == nullptr) return packet.request && packet.request->gossip().has_about_you();
+  return std::ranges::any_of(packet.reply->news().rumours(), [&](const wire::Rumour& rumour) {
+    return rumour.accused() && rumour.member().address() == packet.to->address;
+  });
+}
+
 class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
  protected:
   void SetUp() override {
@@ -24,8 +31,10 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
   }
   void cut_off_from(const std::vector<Node*>& nodes) {
     const std::vector<Host*> hosts = hosts_of(nodes);
-    (ends_of_broken_links = nodes).push_back(odd);
-    refuted_before_the_cut = count("membership.refuted");
+    tap = cluster().network().hold([this](const Packet& packet) {
+      if (accuses_its_receiver(packet)) accused_at[packet.to] = cluster().world().now();
+      return false;
+    });
     cut =
         cluster().network().hold((from(odd->host()) & to(hosts)) | (from(hosts) & to(odd->host())));
   }
@@ -48,20 +57,24 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
   }
   // The ends of a broken link accuse each other. A steward that has been accused trims nothing for
   // five to ten minutes, since it may fail again.
-  bool awaits_only_an_accused_stewards_trim(const std::string& session) {
-    return is_whole(session, /*may_have_a_surplus=*/true) &&
-           count("membership.refuted") > refuted_before_the_cut &&
-           std::ranges::count(ends_of_broken_links, &steward(session)) > 0;
+  bool is_whole_but_for_a_put_off_trim(const std::string& session) {
+    if (is_whole(session)) return true;
+    if (!is_whole(session, /*may_have_a_surplus=*/true)) return false;
+    const auto accused = accused_at.find(&steward(session).host());
+    return accused != accused_at.end() &&
+           cluster().world().now() < accused->second + 2 * repair::kPenaltyHalfLife;
   }
   void expect_repair() {
+    const auto is_in_time = [&] {
+      return std::ranges::all_of(written_, [&](const auto& entry) {
+        return is_whole_but_for_a_put_off_trim(entry.first);
+      });
+    };
     EXPECT_TRUE(within(2min, [&] { return has_its_margin(); }));
     cut.reset();
-    EXPECT_TRUE(within(5min, [&] {
-      return std::ranges::all_of(written_, [&](const auto& entry) {
-        return is_whole(entry.first) || awaits_only_an_accused_stewards_trim(entry.first);
-      });
-    }));
-    EXPECT_TRUE(within(2 * repair::kPenaltyHalfLife, [&] { return all_are_whole(); }));
+    EXPECT_TRUE(within(5min, is_in_time));
+    within(2 * repair::kPenaltyHalfLife, [&] { return all_are_whole() || !is_in_time(); });
+    EXPECT_TRUE(all_are_whole());
     EXPECT_EQ(status().lost_blocks(), 0);
     for (const auto& [session, texts] : written_) expect_intact(session);
   }
@@ -71,8 +84,8 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
   std::vector<Node*> pollers;  // They keep the odd node up, if they can reach it.
   std::vector<Node*> rest;
   GatePtr cut;
-  std::vector<Node*> ends_of_broken_links;
-  uint64_t refuted_before_the_cut = 0;
+  std::map<const Host*, Duration> accused_at;
+  GatePtr tap;
 };
 
 TEST_P(BrokenLinks, ToHalfOfTheNodesDoNotStopRepair) {
