@@ -32,6 +32,7 @@ The censuses of [the C++ tests](census-of-the-native-tests.md) and of [pytest's]
 | Second | `test_nodes_keep_a_later_session_for_a_newer_snapshot` | It waited for one wording of the alarm, and nodes may now notice the restore by its new log first. It takes either for a restore, and a new case with a copied folder demands the old one |
 | Second | `test_reboots_that_ok_to_stop_allows*` **never ended** | Its set-up repeated until a roll left all its holders by chance, and rolls now keep the steward. It now drains them for that roll |
 | Second | `test_a_further_flap_costs_no_repair`, with one fragment rebuilt | It is older: 1 of 8 runs on 948a51a3, and 2 of 44 since. The one failure with counters had a hedged write, and the flapping rack in the last spare slot of every session. We infer that the hedge went there. The test now checks those slots, and allows one fragment for each hedge or slow node |
+| Third | The planted bug `ADroppedExtentProvesThatAWriteFailed` was not caught | R29's check of the session's length now also stops it, in a story with an append. A new scenario has an overwrite, and catches it |
 
 ## The report of a failure
 

@@ -194,17 +194,18 @@ TEST(Roll, AWriteWhoseExtentEndedEmptyStillFailsForSure) {
   EXPECT_THAT((*s.resume("b")).blocks(), ElementsAre());
 }
 
-TEST(Roll, AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt) {
-  Scenario s;
-  ScriptedSession a = s.create("a");
+// The write is the first of its extent, and makes "a0" the only block.
+void expect_doubt_after_a_drop(Scenario& s, ScriptedSession& a,
+                               const std::function<Future<uint32_t>()>& write) {
+  const uint64_t position = s.position();
   // The mark reaches a majority, but the owner hears only from slots that get it much later.
   const GatePtr unheard = s.hold(replies(Request::kAccept) & from(s.slots(0, 10)) & to(a.host()));
   GatePtr late = s.hold(requests(Request::kAccept) & from(a.host()) & to(s.slots(10, 4)));
   const GatePtr deaf = s.hold(replies(Request::kPeek) & to(a.host()));
-  const Future<uint32_t> appended = a.append("a0");
+  const Future<uint32_t> written = write();
   s.wait(100ms);
   power_cycle({s.holders()[13]});
-  ASSERT_TRUE(s.until_rolled_to(1));
+  ASSERT_TRUE(s.until_rolled_to(position + 1));
 
   ScriptedSession b = *s.resume("b");
   ASSERT_THAT(b.blocks(), ElementsAre("a0"));
@@ -212,7 +213,25 @@ TEST(Roll, AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt) {
   ASSERT_TRUE(s.world().run_until([&] { return s.manifest(kName)->extents_size() == 1; }));
   // It is refused, and finds the new extent, which began in its name, in the manifest.
   late.reset();
-  EXPECT_EQ(appended.outcome(), "in_doubt");
+  EXPECT_EQ(written.outcome(), "in_doubt");
+}
+
+TEST(Roll, AWriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  expect_doubt_after_a_drop(s, a, [&] { return a.append("a0"); });
+}
+
+// The session's length does not show that this one has taken effect.
+TEST(Roll, AnOverwriteWhoseExtentTheNextOwnerHasDroppedIsInDoubt) {
+  Scenario s;
+  ScriptedSession a = s.create("a");
+  ASSERT_TRUE(a.append("old").ok());
+  power_cycle({s.holders()[13]});
+  ASSERT_TRUE(s.until_rolled_to(1));
+  s.wait(10s);
+  ASSERT_EQ(*a.read(0), "old");
+  expect_doubt_after_a_drop(s, a, [&] { return a.write(0, "a0"); });
 }
 
 TEST(Roll, ASlowWriteThatFillsAnExtentIsNotSentAgainToOneAfterAnother) {
