@@ -20,6 +20,7 @@ The censuses of [the C++ tests](census-of-the-native-tests.md) and of [pytest's]
 | 1f166c1d | Both censuses and many builds, at a load of 300 to 400 | **Failed,** and was ended after 44 minutes, before ASan, the fuzzers, the models, the lint and a third of the planted bugs had run |
 | 58068eaa | The same, at a load of 110 to 280 | **Failed,** and was ended after about 20 minutes for a run on the mended code. Its tests of real processes ran on to their end |
 | f8204ea3 | Those tests, and trials of their failures | **Ended** after 21 minutes, since it still had those failures. Its tests of real processes and its models were stopped, ASan was unfinished, and the lint had not begun |
+| b9862ec3 | Repetitions of four mended tests | **Ended** after 12 minutes with no failure so far, to take up that reading's verdicts on three tests |
 
 | Run | Failure | Cause, and what was done |
 |---|---|---|
@@ -31,7 +32,7 @@ The censuses of [the C++ tests](census-of-the-native-tests.md) and of [pytest's]
 | Second | `test_status_says_why_etcd_cannot_be_used*` | A new bug of the product, from L1130's fix ([H4180](../bugs/rollback/bug-H4180-a-refused-certificate-was-dialled-for-ever.md)) |
 | Second | `test_nodes_keep_a_later_session_for_a_newer_snapshot` | It waited for one wording of the alarm, and nodes may now notice the restore by its new log first. It takes either for a restore, and a new case with a copied folder demands the old one |
 | Second | `test_reboots_that_ok_to_stop_allows*` **never ended** | Its set-up repeated until a roll left all its holders by chance, and rolls now keep the steward. It now drains them for that roll |
-| Second | `test_a_further_flap_costs_no_repair`, with one fragment rebuilt | It is older: 1 of 8 runs on 948a51a3, and 2 of 44 since. The one failure with counters had a hedged write, and the flapping rack in the last spare slot of every session. We infer that the hedge went there. The test now checks those slots, and allows one fragment for each hedge or slow node |
+| Second | `test_a_further_flap_costs_no_repair`, with one fragment rebuilt | It is older: 1 of 8 runs on 948a51a3, and 2 of 44 since. The one failure with counters had a hedged write, and the flapping rack in the last spare slot of every session. We infer that the hedge went there. Allowing one fragment for each hedge was rejected by an independent reading. The test now checks those slots, leaves out a session whose write met a late node, and still demands that nothing is rebuilt |
 | Third | The planted bug `ADroppedExtentProvesThatAWriteFailed` was not caught | R29's check of the session's length now also stops it, in a story with an append. A new scenario has an overwrite, and catches it |
 
 ## The report of a failure

@@ -18,6 +18,10 @@ def rebuilt_bytes(site):
     return sum(node["counters"].get("repair.bytes_rebuilt", 0) for node in site.report()["nodes"])
 
 
+def late_nodes_met(client):
+    return sum(client.counters().get(it, 0) for it in ("write.hedges", "peer.found_slow"))
+
+
 @pytest.mark.parametrize("racks", [14, 18], ids=["fourteen_racks", "control_eighteen_racks"])
 @pytest.mark.takes(50)
 def test_a_further_flap_costs_no_repair(racks):
@@ -27,13 +31,17 @@ def test_a_further_flap_costs_no_repair(racks):
         for _ in range(3):
             flap(site)
         until(lambda: site.report()["flapping_racks"] == ["rack-5"])
+        left_out = 0
         for session in sessions:
+            late = late_nodes_met(client)
             session.append(b"z" * 80_000, critical=False)
-        for session in sessions:
             extent = json.loads(site.http(0, f"/session.json?{session.name}"))["extents"][-1]
             assert "rack-5" not in [slot["rack"] for slot in extent["slots"][:12]]
-        # A write gives a late node's fragment to a spare slot, which may be that rack's.
-        late = sum(client.counters().get(it, 0) for it in ("write.hedges", "peer.found_slow"))
+            # A late node's fragment goes to a spare slot, which may be that rack's.
+            if late_nodes_met(client) > late:
+                client.delete(session.name)
+                left_out += 1
+        assert left_out <= len(sessions) // 2
         before = rebuilt_bytes(site)
         flap(site)
-        assert 0 <= rebuilt_bytes(site) - before <= late * 80_000 // 8
+        assert rebuilt_bytes(site) == before

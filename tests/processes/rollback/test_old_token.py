@@ -1,6 +1,7 @@
 """etcd goes back under its old token while the nodes are down, and another program uses it."""
 
 import base64
+import re
 import shutil
 
 import pytest
@@ -34,7 +35,7 @@ def put_folder_back(site: Site, name: str) -> None:
 
 # How etcd is saved, how it goes back, and how the nodes notice that.
 WAYS_BACK = {
-    "restore": (save_snapshot, restore_snapshot, "etcd went back"),
+    "restore": (save_snapshot, restore_snapshot, "it has a new log|it has lost the change"),
     "copy": (copy_folder, put_folder_back, "it has lost the change"),
 }
 
@@ -62,7 +63,7 @@ def test_nodes_keep_a_later_session_for_a_newer_snapshot(flags, way):
             pass
         for i in site.racks:
             site.launch(i)
-        until(lambda: all(sign in site.log(i) for i in site.racks), 60)
+        until(lambda: all(re.search(sign, site.log(i)) for i in site.racks), 60)
         until(lambda: "`shardkeep accept-restore`" in complaint_of_status(site), 60)
 
         site.kill("etcd")

@@ -31,8 +31,11 @@ class BrokenLinks : public RepairTest, public testing::WithParamInterface<int> {
   }
   void cut_off_from(const std::vector<Node*>& nodes) {
     const std::vector<Host*> hosts = hosts_of(nodes);
-    tap = cluster().network().hold([this](const Packet& packet) {
-      if (accuses_its_receiver(packet)) accused_at[packet.to] = cluster().world().now();
+    tap = cluster().network().hold([this, hosts](const Packet& packet) {
+      const bool is_to_an_end =
+          packet.to == &odd->host() || std::ranges::count(hosts, packet.to) > 0;
+      if (is_to_an_end && accuses_its_receiver(packet))
+        accused_at[packet.to] = cluster().world().now();
       return false;
     });
     cut =
